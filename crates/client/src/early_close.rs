@@ -1,10 +1,11 @@
 //! Sends a setting of the close again, with the `close_at` that the leader names for it.
 //!
-//! Every try has the same ID, so at most one of them is ever saved.
+//! Every try has the same ID, so at most one of them is ever saved. A try that adds a time names the reading
+//! that it was checked against, so it overwrites no setting of the close that came meanwhile.
 
 use crate::{Client, Pending};
-use keelway_format::{Action, Change, NotYet, NsId, Refusal, SecretKey, Setting, Time, Write};
-use keelway_log::{CLOSE_SLACK_MS, closing_at, may_move_close, saved_as};
+use keelway_format::{Action, Change, NotYet, NsId, Reading, Refusal, SecretKey, Setting, Time, Write};
+use keelway_log::{CLOSE_SLACK_MS, Eras, closing_at, may_move_close, saved_as};
 use keelway_protocol::{Access, Command, Doubt, Draft, Outcome, ReadError, Written};
 
 /// A try is lost to data that outruns it, and each has more slack than the last.
@@ -42,17 +43,24 @@ impl Client {
     async fn move_close(&self, draft: Draft, mut written: Written) -> Written {
         let (ns, asked, access) = (draft.ns, &draft.action.changes()[0], Access::Key(draft.key.clone()));
         let (id, mut first) = (draft.id.clone().or(written.id().map(|id| id.to_string())), None);
+        let mut last_reading = None;
         for _ in 0..TRIES {
+            let was_planned = last_reading.take().is_some() && draft.reading.is_none();
             let change = match written.outcome {
                 Outcome::NotYet(NotYet::ClosesEarly { close_at }) => {
                     let to = with_slack(close_at, &mut first);
                     match self.may_move_close(ns, access.clone(), asked, to).await {
-                        Ok(true) => closing_at(asked, to),
+                        Ok(Some(reading)) => {
+                            last_reading = Some(reading);
+                            closing_at(asked, to)
+                        }
                         // The log may have changed since the leader answered.
-                        Ok(false) => asked.clone(),
+                        Ok(None) => asked.clone(),
                         Err(_) => break,
                     }
                 }
+                // Its reading is out of date, so the leader is asked afresh.
+                Outcome::NotYet(NotYet::NotEntitled) if was_planned => asked.clone(),
                 Outcome::Refused(Refusal::Conflict { at }) => {
                     let doubt =
                         |why| Written { outcome: Outcome::Unknown(why), receipt: None, ..written.clone() };
@@ -65,7 +73,8 @@ impl Client {
                 }
                 _ => break,
             };
-            let draft = Draft { action: Action::change(change), id: id.clone(), ..draft.clone() };
+            let reading = draft.reading.or(last_reading);
+            let draft = Draft { action: Action::change(change), id: id.clone(), reading, ..draft.clone() };
             let (pending, done) = Pending::new();
             self.start_write(Command::Write { draft, timeout: self.timeout }, done);
             written = pending.await;
@@ -85,25 +94,32 @@ impl Client {
                 break;
             };
             let to = with_slack(close_at, &mut first);
-            if asked.settings().iter().any(is_close_at)
-                || self.may_move_close(ns, key.into(), asked, to).await != Ok(true)
-                || self.change(ns, key, Change::CloseAt(Some(to))).await.saved().is_err()
-            {
+            if asked.settings().iter().any(is_close_at) {
                 break;
             }
-            written = self.submit(write.clone()).await;
+            let Ok(reading) = self.may_move_close(ns, key.into(), asked, to).await else { break };
+            let moved = Draft { reading, ..Draft::new(ns, key, Action::change(Change::CloseAt(Some(to)))) };
+            let is_moved = reading.is_some() && self.send(moved).await.saved().is_ok();
+            // Another admin may have moved the close meanwhile.
+            let before = std::mem::replace(&mut written, self.submit(write.clone()).await);
+            if !is_moved && written.outcome == before.outcome {
+                break;
+            }
         }
         written
     }
 
+    /// The reading by which the close may move to `to`, if it may.
     async fn may_move_close(
         &self,
         ns: NsId,
         access: Access,
         asked: &Change,
         to: Time,
-    ) -> Result<bool, ReadError> {
+    ) -> Result<Option<Reading>, ReadError> {
         let policy = self.policy(ns, access).await?;
-        Ok(may_move_close(&policy.entries, (policy.head.item.size, policy.head.item.time), asked, to))
+        let head = &policy.head.item;
+        let reading = Reading { era: Eras::of(&policy.entries).last(), seq: head.size };
+        Ok(may_move_close(&policy.entries, (head.size, head.time), asked, to).then_some(reading))
     }
 }

@@ -59,7 +59,7 @@ pub use lost::LostRevocation;
 pub use merkle::{Frontier, Leaves, Subtree, leaf_hash, next_policy_hash, subtrees};
 pub use network::{Charter, Genesis, Member, NetworkSettings, NodeInfo, Operator};
 pub use notice::StopNotice;
-pub use order::{Order, Predecessor, Since};
+pub use order::{Order, Predecessor, Reading, Since};
 pub use outcome::{Decline, NotYet, Refusal, Verdict};
 pub use page::{Entry, Page, PolicyPage};
 pub use plain::Plain;

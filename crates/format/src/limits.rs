@@ -6,6 +6,9 @@ pub const PAYLOAD_BYTES: usize = 1 << 20;
 pub const BATCH_ENTRIES: u32 = 1024;
 /// Data that expects this number never lands. It is told that this is the last if its namespace takes atomic batches.
 pub const ASKS_FOR_BATCHES: u64 = 1 << 53;
+/// A write that expects this number never lands. A key that may read is told that this is the last if the namespace is
+/// no app's catalog. Nodes before 0.7.0 never say so.
+pub const ASKS_FOR_CATALOG: u64 = 1 << 54;
 /// The most keys in one grant or revocation. Clients split longer lists.
 pub const KEYS_PER_CHANGE: usize = 16_384;
 /// The most owners of a namespace.

@@ -6,6 +6,7 @@
 //!
 //! A recovery gives numbers again, so a write that names a number also names the era in which its signers saw it.
 //! It does so in its nonce, which leaves it readable by every client that can read a recovered namespace.
+//! A change that was planned from a [`Reading`] names that in its nonce too.
 
 use crate::decree::Era;
 use crate::ids::{Domain, Hash, Seq};
@@ -19,6 +20,24 @@ use borsh::{BorshDeserialize, BorshSerialize};
 const NEVER_REACHED: Seq = (1 << 53) - 1;
 /// A nonce of this plus an era names that era. Any other order names era 0.
 const ERA_NONCES: u64 = u64::from_be_bytes(*b"inera\0\0\0");
+/// The first byte of a nonce that names a [`Reading`]. The next is the lowest of its era, and the rest is its number.
+const READING_NONCES: u64 = b'r' as u64;
+const READING_SEQ_BITS: u32 = 48;
+
+/// How far a namespace's policy had come when a client read it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Reading {
+    /// That of its last `Resume`.
+    pub era: Era,
+    pub seq: Seq,
+}
+
+impl Reading {
+    fn nonce(self) -> u64 {
+        let first = READING_NONCES << 8 | u64::from(self.era % 256);
+        first << READING_SEQ_BITS | self.seq.min((1 << READING_SEQ_BITS) - 1)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Order {
@@ -70,6 +89,19 @@ impl Order {
     /// For a grant whose signers knew of the entries of `era` up to `seq`. No withdrawal is entry 0.
     pub fn knowing(era: Era, seq: Seq, after: Option<WriteId>) -> Self {
         if seq == 0 { Self::in_era(era, after) } else { Self::Since(Box::new(Since { era, seq, after })) }
+    }
+
+    /// For a change that names no number, and must not land once its reading is out of date.
+    pub fn planned_from(reading: Reading) -> Self {
+        Self::Signing { nonce: reading.nonce(), after: None }
+    }
+
+    /// Whether it names a reading from before this entry, or of another era.
+    pub fn has_missed(&self, entry: Reading) -> bool {
+        self.nonce().is_some_and(|named| {
+            let is_same_era = named >> READING_SEQ_BITS == entry.nonce() >> READING_SEQ_BITS;
+            named >> (READING_SEQ_BITS + 8) == READING_NONCES && !(is_same_era && named >= entry.nonce())
+        })
     }
 
     /// The last entry that a grant's signers say they knew of.

@@ -6,7 +6,7 @@
 
 use crate::policy::Policy;
 use crate::rights;
-use keelway_format::limits::ASKS_FOR_BATCHES;
+use keelway_format::limits::{ASKS_FOR_BATCHES, ASKS_FOR_CATALOG};
 use keelway_format::{
     Action, Hashed, NotYet, NsId, Predecessor, Refusal, Seen, Seq, Signers, Time, Verdict, Write, WriteId,
     limits,
@@ -103,9 +103,19 @@ impl Before<'_> {
             Ok(Err(NotYet::NotWriter)) if !rule("not-writer-is-not-final") => {
                 Decision::Final(Verdict::Refused(Refusal::Malformed))
             }
+            Ok(Err(_)) if self.is_told_of_no_catalog(write) => {
+                Decision::NotYet(NotYet::SeqAhead { last: ASKS_FOR_CATALOG })
+            }
             Ok(Err(why)) => Decision::NotYet(why),
             Err(why) => Decision::Final(Verdict::Refused(why)),
         }
+    }
+
+    fn is_told_of_no_catalog(self, write: &Write) -> bool {
+        write.body.expect_seq == Some(ASKS_FOR_CATALOG)
+            && self.policy.is_some_and(|policy| {
+                !policy.is_catalog() && write.signatures().any(|(key, _)| policy.may_read(Some(&key)))
+            })
     }
 
     /// Rules on the conditions that the write sets itself: its number, deadline and predecessor.

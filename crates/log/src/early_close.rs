@@ -14,7 +14,7 @@ pub const CLOSE_SLACK_MS: u64 = 10_000;
 const LATEST: Time = Time((1 << 53) - 1);
 
 impl Log {
-    /// Why a leader holds back a write that the accept function takes, if it does.
+    /// The answer to a setting that would close the namespace too soon after its last data.
     pub fn closes_early(&self, write: &Write) -> Option<NotYet> {
         let Action::Change(change) = &write.body.action else { return None };
         let close_at = self.policy()?.close_due(change, (self.size(), self.data_time))?;

@@ -14,6 +14,7 @@ mod eras;
 mod grants;
 mod log;
 mod policy;
+mod readings;
 mod repeats;
 mod replay;
 mod resumption;

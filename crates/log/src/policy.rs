@@ -3,6 +3,7 @@
 use crate::cost::Size;
 use crate::eras::Eras;
 use crate::grants::{GRANTS_PER_ROLE, Issuer, Keys, Rank, Record, Right};
+use crate::readings::LastChanges;
 use crate::writers::WriterRules;
 use keelway_format::{
     Action, Change, Closing, Era, FirstPolicy, Hash, NsId, Owners, Placement, PublicKey, Retention, Role,
@@ -35,7 +36,10 @@ pub struct Policy {
     pub(crate) writer_rules: Option<Box<WriterRules>>,
     app: Option<Box<NsId>>,
     /// Whether it holds an app's roles.
-    is_catalog: bool,
+    holds_app_roles: bool,
+    /// Whether it has named itself as its app.
+    is_marked: bool,
+    pub(crate) last_changes: LastChanges,
     /// Whether its name is that of a group's log.
     pub(crate) is_group: bool,
     deleted_at: Option<Seq>,
@@ -115,7 +119,12 @@ impl Policy {
 
     /// The catalog of the app whose invitations count here.
     pub fn app(&self) -> Option<NsId> {
-        self.app.as_deref().copied().filter(|_| !self.is_catalog)
+        self.app.as_deref().copied().filter(|_| !self.holds_app_roles)
+    }
+
+    /// Whether it is known to be an app's catalog: it holds an app's roles, or has once named itself as its app.
+    pub fn is_catalog(&self) -> bool {
+        self.holds_app_roles || self.is_marked
     }
 
     /// The keys that stand for this app, be they revoked or not.
@@ -346,7 +355,9 @@ impl Policy {
             extends_after: Seq::MAX,
             writer_rules: None,
             app: None,
-            is_catalog: false,
+            holds_app_roles: false,
+            is_marked: false,
+            last_changes: LastChanges::default(),
             is_group: first.is_group(),
             deleted_at: None,
             floor: 1,
@@ -358,6 +369,7 @@ impl Policy {
     }
 
     fn change(&mut self, change: &Change, write: &Write, seq: Seq) {
+        self.outdate_readings(change, write, seq);
         self.closing.see_change(change);
         if self.closing.heeds_data() {
             self.extends_after = self.extends_after.min(seq);
@@ -365,7 +377,7 @@ impl Policy {
         self.shut |= self.eras.see(write, seq);
         match change {
             Change::AppGrant { keys, .. } => {
-                self.is_catalog = true;
+                self.holds_app_roles = true;
                 for key in keys {
                     let row = self.keys.table.row(key);
                     self.keys.table[row].has_app_role = true;
@@ -426,7 +438,10 @@ impl Policy {
                 Setting::Batches(on) => self.batches = on,
                 Setting::Withdrawals(on) => self.takes_withdrawals = on,
                 Setting::Recovery(commitment) => self.recovery = commitment,
-                Setting::App(app) => self.app = app.filter(|app| *app != ns).map(Box::new),
+                Setting::App(app) => {
+                    self.is_marked |= app == Some(ns);
+                    self.app = app.filter(|app| *app != ns).map(Box::new);
+                }
                 Setting::MaxPayload(_) | Setting::WritesPerKey(_) | Setting::BytesPerKey(_) => {
                     self.writer_rules.get_or_insert_with(|| Box::new(WriterRules::DEFAULT)).set(setting);
                 }

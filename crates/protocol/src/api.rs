@@ -119,6 +119,9 @@ pub struct Draft {
     /// For a grant, the last entry that the caller knew of. It gives back no role that a later one has withdrawn.
     /// Without it, `keelway_client` signs the grant again if it must.
     pub since: Option<Seq>,
+    /// For a change, the reading of the policy that it was planned from. It is `NotEntitled` once the closing time, or
+    /// else the owners, recovery keys, app or owners' withdrawals, have changed. It has no effect beside an expected number.
+    pub reading: Option<keelway_format::Reading>,
     /// How long after the call the write may still land.
     pub lifetime: Duration,
 }
@@ -131,7 +134,8 @@ impl Draft {
     /// As [`Draft::new`], without copying the key.
     pub fn shared(ns: NsId, key: Arc<SecretKey>, action: Action) -> Self {
         let lifetime = Duration::from_millis(limits::DEFAULT_DEADLINE_MS);
-        Self { ns, key, action, id: None, expect_seq: None, era: None, after: None, since: None, lifetime }
+        let (id, expect_seq, era, after, since, reading) = Default::default();
+        Self { ns, key, action, id, expect_seq, era, after, since, reading, lifetime }
     }
 
     pub fn data(ns: NsId, key: &SecretKey, payload: impl Into<Bytes>) -> Self {

@@ -85,6 +85,11 @@ impl Drafted {
             let nonce = self.signing.or(order.nonce()).unwrap_or_default();
             order = Order::Signing { nonce, after: after.map(Box::new) };
         }
+        if let (Some(reading), Order::Free, None) = (self.draft.reading, &order, expect_seq)
+            && !action.needs_era(None)
+        {
+            order = Order::planned_from(reading);
+        }
         Ok(Body { ns, id, order, expect_seq, action: action.clone() })
     }
 

@@ -15,7 +15,7 @@ import { parseKey } from "./format/printed.js";
 import { changeFor, grantOf, isGrant, type Settings, withdrawalOf } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
-import { checkId, namespaceId, type Signer, split } from "./format/write.js";
+import { checkId, namespaceId, type Reading, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
 import { DeadLetters } from "./group/letters.js";
 import { type Calls, parseGathered, retryGathered } from "./gathered.js";
@@ -84,7 +84,7 @@ export interface WriteOptions extends Numbers {
   timeoutMs?: number;
 }
 
-type Since = { since?: number };
+type Since = { since?: number; reading?: Reading };
 
 export interface AccessOptions {
   key?: Signer;
@@ -377,13 +377,13 @@ export class Client {
     const asked = structuredClone(change);
     if (isGrant(asked))
       return this.give(ns, options, (options) => this.send(ns, { kind: "change", change: asked }, options));
-    const send = (change: Change, id = options.id) =>
-      this.send(ns, { kind: "change", change }, { ...options, id });
+    const send = (change: Change, id = options.id, reading?: Reading) =>
+      this.send(ns, { kind: "change", change }, { ...options, id, reading });
     if (!setsClosing(asked)) return send(asked);
     const read = () =>
       this.wholePolicy(ns, { key: [this.signer(options)].flat()[0], timeoutMs: options.timeoutMs });
     return send(asked).then((first) =>
-      moveClose(asked, first, read, (moved) => send(moved, options.id ?? first.id)),
+      moveClose(asked, first, read, (moved, reading) => send(moved, options.id ?? first.id, reading)),
     );
   }
 
@@ -740,6 +740,7 @@ export class Client {
       expectSeq,
       era,
       since: options.since,
+      reading: options.reading,
       lifetimeMs,
       calledAt: this.session.clock.moment(ns),
     };

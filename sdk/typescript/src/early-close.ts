@@ -2,13 +2,15 @@
  * Sends a setting of the close again, with the `closeAt` that the leader names for it.
  *
  * A leader takes no setting that would close a namespace less than its extension after its last data. Every try has
- * the same ID, so at most one of them is ever saved.
+ * the same ID, so at most one of them is ever saved. A try that adds a time names the reading that it was checked
+ * against, so it overwrites no setting of the close that came meanwhile.
  */
 
 import { encode } from "./format/codec.js";
 import type { Entry } from "./format/page.js";
 import { changeFor, type Settings, settingsOf } from "./format/settings.js";
 import { Change } from "./format/types.js";
+import type { Reading } from "./format/write.js";
 import { ReadError, type Written } from "./outcome.js";
 import type { Policy } from "./policy.js";
 
@@ -27,18 +29,25 @@ export async function moveClose(
   asked: Change,
   written: Written,
   readPolicy: () => Promise<Policy>,
-  send: (change: Change) => Promise<Written>,
+  send: (change: Change, reading?: Reading) => Promise<Written>,
 ): Promise<Written> {
   let first: number | undefined;
+  let reading: Reading | undefined;
   for (let tries = 0; tries < TRIES; tries++) {
     let change: Change | undefined;
+    const wasPlanned = reading !== undefined;
+    reading = undefined;
     if (written.outcome === "not_yet" && written.reason === "closes_early") {
       const policy = await readPolicy().catch(() => undefined);
       if (!policy) break;
       const grownMs = Math.max(0, written.closeAt - (first ??= written.closeAt));
       const to = written.closeAt + Math.min(2 * grownMs, SLACK_MS);
       // The log may have changed since the leader answered.
-      change = mayMove(policy.entries, policy.head, asked, to) ? closingAt(asked, to) : asked;
+      if (mayMove(policy.entries, policy.head, asked, to)) reading = { era: policy.era, seq: policy.size };
+      change = reading ? closingAt(asked, to) : asked;
+    } else if (written.outcome === "not_yet" && written.reason === "not_entitled" && wasPlanned) {
+      // Its reading is out of date, so the leader is asked afresh.
+      change = asked;
     } else if (written.outcome === "refused" && written.reason === "conflict") {
       try {
         change = savedAs((await readPolicy()).entries, written.at, asked);
@@ -48,7 +57,7 @@ export async function moveClose(
       }
     }
     if (!change) break;
-    written = await send(change);
+    written = await send(change, reading);
   }
   return written;
 }

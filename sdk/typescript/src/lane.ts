@@ -15,7 +15,7 @@ import type { Turn } from "./backlog.js";
 import type { Brakes } from "./brakes.js";
 import type { Moment } from "./clock.js";
 import type { Action, WriteId } from "./format/types.js";
-import type { Signed, Signer } from "./format/write.js";
+import type { Reading, Signed, Signer } from "./format/write.js";
 import type { Link } from "./link.js";
 import type { Doubt, Outcome, Written } from "./outcome.js";
 import { backoffMs, BULK_BYTES } from "./pace.js";
@@ -37,6 +37,8 @@ export interface Draft {
   era?: number | Promise<number>;
   /** For a grant, the last entry whose withdrawals it may undo. */
   since?: number;
+  /** For a change that names no number, the reading of the policy that it was planned from. */
+  reading?: Reading;
   /** Whether it stays out of the outbox, since no later run may send it. */
   isFleeting?: boolean;
 }

@@ -22,6 +22,7 @@ import {
   FREE,
   hasLongList,
   inEra,
+  plannedFrom,
   isTooLarge,
   needsEra,
   parseId,
@@ -535,7 +536,7 @@ export class Writes {
 
   private sign(write: OpenWrite): void {
     const { ns, lane } = write;
-    const { key, action, id: text, expectSeq, era = 0, since } = write.draft!;
+    const { key, action, id: text, expectSeq, era = 0, since, reading } = write.draft!;
     try {
       const deadline = this.deadline(ns, write.draft!);
       const id = (write.id =
@@ -558,9 +559,14 @@ export class Writes {
       write.spare = hasSpare
         ? () => (spare ??= signWith({ kind: "signing", nonce: nonce!, after: { ...after, signing: null } }))
         : undefined;
+      const isPlanned = reading && !since && expectSeq === null && !needsEra(write.draft!);
       const signIn = (era: number, follows = after) =>
         signWith(
-          nonce === undefined ? inEra(era, follows?.id, since) : { kind: "signing", nonce, after: follows },
+          nonce !== undefined
+            ? { kind: "signing", nonce, after: follows }
+            : isPlanned
+              ? plannedFrom(reading)
+              : inEra(era, follows?.id, since),
         );
       if (after && !before) write.alone = { after: after.id, sign: async () => signIn(await era, null) };
       // A takeover is stored at once, for the era that is known, and sent only when the node has named the present one.

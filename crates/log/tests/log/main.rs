@@ -6,6 +6,7 @@ mod forks;
 mod histories;
 mod outcomes;
 mod overseers;
+mod readings;
 mod redemptions;
 mod rights;
 mod room;

@@ -324,7 +324,7 @@ impl Lead {
                 Decision::Accept if let Some(why) = growing.tip.log.other_era(write) => {
                     draft.decline(&ask, Decline::NotYet(why));
                 }
-                Decision::Accept if let Some(why) = growing.tip.log.closes_early(write) => {
+                Decision::Accept if let Some(why) = growing.tip.log.holds_back(write) => {
                     draft.decline(&ask, Decline::NotYet(why));
                 }
                 Decision::Accept

@@ -238,6 +238,15 @@ export function inEra(era: number, after?: WriteId, since = 0): Order {
   return after ? { kind: "after", id: after } : FREE;
 }
 
+/** How far a namespace's policy had come when it was read. The era is that of its last `resume`. */
+export type Reading = { era: number; seq: number };
+
+/** The order of a change that names no number, and must not land once its reading is out of date. */
+export function plannedFrom({ era, seq }: Reading): Order {
+  const nonce = (BigInt(0x7200 + (era % 256)) << 48n) + BigInt(Math.min(seq, 2 ** 48 - 1));
+  return { kind: "signing", nonce, after: null };
+}
+
 /** Whether a write must name its era: it names a number, which a recovery may give again, or it takes over. */
 export function needsEra({ action, expectSeq }: Pick<Body, "action" | "expectSeq">): boolean {
   const change = action.kind === "change" ? action.change : undefined;
