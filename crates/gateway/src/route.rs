@@ -34,6 +34,8 @@ const CREDIT_LASTS: Duration = Duration::from_secs(1);
 const NEW_FOR: Duration = Duration::from_secs(1);
 /// A network with fewer nodes has no such crowds.
 const CROWD_NODES: usize = 50;
+/// A route that keeps waiting says this often who owes it answers. A watch for those lapses after twice as long.
+const REMIND_EVERY: Duration = Duration::from_secs(1);
 /// How long an offer waits for a better one.
 const OFFER_WAIT: Duration = Duration::from_millis(10);
 /// About how often a route that is in use asks after the members that it would prefer.
@@ -115,6 +117,8 @@ pub(crate) struct Route {
     targets: Vec<(PublicKey, usize)>,
     /// Those that have been named in an [`Output::Asked`], and in no [`Output::Answered`] since.
     pub asked: BTreeSet<PublicKey>,
+    /// When it began to wait, or last named all of those.
+    reminded_at: Duration,
     last_write_to: Option<PublicKey>,
     /// The best offer so far, and when it is taken.
     offer: Option<(PublicKey, Duration)>,
@@ -159,6 +163,7 @@ impl Route {
             canaries: Canaries::default(),
             targets: Vec::new(),
             asked: BTreeSet::new(),
+            reminded_at: now,
             last_write_to: None,
             offer: None,
             doubted: None,
@@ -235,7 +240,7 @@ impl Route {
         }
         if self.waiting == 0 {
             self.credit.granted_bytes.take_if(|_| self.heard_at + CREDIT_LASTS < cx.now);
-            (self.heard_at, self.seeks, self.probe) = (cx.now, 0, None);
+            (self.heard_at, self.reminded_at, self.seeks, self.probe) = (cx.now, cx.now, 0, None);
         }
         (self.open, self.waiting) = (self.open + 1, self.waiting + 1);
     }
@@ -280,6 +285,19 @@ impl Route {
             }
         }
         Some(target)
+    }
+
+    /// Keeps up the watch on each node that holds requests. A route that anybody answers never stalls, so only a ping
+    /// shows that one of them has gone silent.
+    pub fn remind(&mut self, out: &mut Outbox) {
+        if self.heard_at >= self.reminded_at + REMIND_EVERY && rule("gateway.waiting_routes_keep_their_watch")
+        {
+            self.reminded_at = self.heard_at;
+            for (node, _) in self.targets.iter().filter(|(node, _)| *node != out.me) {
+                out.outputs.push(Output::Asked(*node, self.committee));
+                self.asked.insert(*node);
+            }
+        }
     }
 
     fn is_new(&self) -> bool {

@@ -146,6 +146,7 @@ impl Routes {
         }
         for committee in &self.active {
             let route = self.all.get_mut(committee).expect("routes stay");
+            route.remind(out);
             let has_turn = route.pace.is_some() || quiet.iter().any(|(_, one)| one == committee);
             if has_turn && route.is_stalled(cx.now) {
                 mark("core.route_stalled");

@@ -224,3 +224,23 @@ fn a_handover_costs_less_than_a_failure() {
         })
     });
 }
+
+#[test]
+fn a_gateway_that_always_has_a_write_out_notices_its_silent_member() {
+    const SOON: &str = "every bid is saved within a second";
+    needs("gateway.waiting_routes_keep_their_watch", SOON, || {
+        let mut stage = Stage::with(busy(plan().near(B, [D])))?;
+        stage.slow_down(B, A, ms(30));
+        stage.slow_down(C, A, ms(30));
+        let (user, mut bids) = (stage.via(D), Vec::new());
+        for step in 0..1_200 {
+            bids.push(send_bid(&mut stage, user, "a price"));
+            stage.run_for(ms(5))?;
+            (step == 1_100).then(|| stage.freeze(B));
+        }
+        stage.run_for(ms(500))?;
+        expect(bids.iter().all(|bid| matches!(stage.outcome(*bid), Some(Outcome::Saved(_)))), SOON)?;
+        stage.thaw(B);
+        stage.end()
+    });
+}
