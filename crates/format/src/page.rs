@@ -50,6 +50,15 @@ pub struct Page {
 }
 
 impl Page {
+    /// None if it would have more entries than a reader takes. A bound on [`Run::weight`] keeps a page within that.
+    pub fn new(left: Frontier, runs: Vec<Run>, right: Vec<Hash>, head: Certified<Head>) -> Option<Arc<Self>> {
+        Some(Self { left, runs, right, head }).filter(Self::is_within_limits).map(Arc::new)
+    }
+
+    fn is_within_limits(&self) -> bool {
+        self.entries() <= PAGE_ENTRIES
+    }
+
     pub fn first(&self) -> Seq {
         self.left.size() + 1
     }
@@ -76,23 +85,18 @@ impl Page {
     }
 
     /// One page with the entries of all these, of which each [leads to](Self::leads_to) the next. It takes one proof in
-    /// place of several. None if there are none.
+    /// place of several. None if there are none, or too many entries.
     pub fn join(pages: &[Arc<Self>]) -> Option<Arc<Self>> {
         let [first, .., last] = pages else { return pages.first().cloned() };
         let runs = pages.iter().flat_map(|page| page.runs.iter().cloned()).collect();
-        Some(Arc::new(Self {
-            left: first.left.clone(),
-            runs,
-            right: last.right.clone(),
-            head: last.head.clone(),
-        }))
+        Self::new(first.left.clone(), runs, last.right.clone(), last.head.clone())
     }
 
     /// The entries and the tree after them, if they are under the certificate's root and hold
     /// their payloads. The caller checks the certificate's signatures.
     pub fn open(&self) -> Result<(Vec<Entry>, Frontier), ProofError> {
         self.head.check_inclusion()?;
-        if self.entries() > PAGE_ENTRIES {
+        if !self.is_within_limits() {
             return Err(ProofError::BadEntries);
         }
         let (mut entries, mut tree) = (Vec::new(), self.left.clone());

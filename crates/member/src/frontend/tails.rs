@@ -96,16 +96,42 @@ impl Tails {
                 return None;
             } else if size + 1 == from {
                 let runs = runs.into_iter().rev().map(keelway_feed::detached).collect();
-                return Some(Arc::new(Page {
-                    left: tree.clone(),
-                    runs,
-                    right: Vec::new(),
-                    head: end.head.clone(),
-                }));
+                return Page::new(tree.clone(), runs, Vec::new(), end.head.clone());
             }
-            (size, bytes) = (size - Seq::from(run.count), bytes + run.writes.len());
+            (size, bytes) = (size - Seq::from(run.count), bytes + run.weight());
             runs.push(run);
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Certificate, Certified, Hash, Head, Proof, Time};
+
+    #[test]
+    fn a_page_of_short_entries_is_bounded_by_what_they_count_for() {
+        const EACH: u32 = 30_000;
+        let (ns, root) = (NsId([1; 32]), Hash::default());
+        let tree = |size: Seq| Frontier::new(size, vec![root; size.count_ones() as usize]).unwrap();
+        let section = |nth: Seq| {
+            let run = Run { time: Time(0), count: EACH, writes: vec![0; 8 * EACH as usize].into() };
+            let sections = [(ns, Section { run, tree: tree(nth * Seq::from(EACH)) })].into();
+            Kept { place: (nth, 1), at: Duration::ZERO, bytes: 0, sections }
+        };
+        let (tails, size) =
+            (Tails { committed: (1..=6).map(section).collect(), ..Tails::default() }, 180_000);
+        let statement = Statement { committee: Default::default(), generation: 0, term: 1, index: 6, root };
+        let head = Certified {
+            item: Head { ns, size, root, policy_hash: root, time: Time(0) },
+            position: 0,
+            proof: Proof { items: 1, siblings: Vec::new() },
+            certificate: Arc::new(Certificate { statement, signatures: Vec::new() }),
+        };
+        let end = Page { left: tree(size), runs: Vec::new(), right: Vec::new(), head };
+        let entries = |from, max_bytes| tails.read(from, &end, max_bytes).map(|page| page.entries());
+        assert_eq!([4 << 20, 2 << 20].map(|max_bytes| entries(60_001, max_bytes)), [Some(120_000), None]);
+        assert_eq!([4 << 20, usize::MAX].map(|max_bytes| entries(30_001, max_bytes)), [None; 2]);
     }
 }
