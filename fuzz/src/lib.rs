@@ -8,6 +8,7 @@ mod messages;
 #[path = "../../crates/recover/tests/recover/paper.rs"]
 mod paper;
 mod parcels;
+mod pieces;
 #[path = "../../crates/format/tests/support/mod.rs"]
 mod support;
 mod verifiers;
@@ -17,6 +18,7 @@ pub use cluster::node;
 pub use disks::{disk, records};
 pub use messages::{decree, file, peer, reply, request, roster, run, text};
 pub use parcels::parcels;
+pub use pieces::pieces;
 pub use verifiers::verifiers;
 
 use cluster::Step;
@@ -26,6 +28,7 @@ use keelway_format::encode;
 pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
     let mut seeds = messages::seeds();
     seeds.push(("parcels", parcels::seed()));
+    seeds.push(("pieces", pieces::seed()));
     seeds.extend(backups::seeds().into_iter().map(|seed| ("backup", seed)));
     for (number, host) in cluster::honest_run().into_iter().enumerate() {
         let script = host.script.iter().flat_map(encode);

@@ -82,8 +82,8 @@ pub struct Pass {
 }
 
 impl Pass {
-    /// Leaves the port's count, and keeps the socket's place in the process's.
-    pub fn into_place(self) -> Arc<Place> {
+    /// The socket's place in the process's count, which may outlast its part in the port's.
+    pub fn place(&self) -> Arc<Place> {
         self.place.clone()
     }
 }

@@ -1,4 +1,4 @@
-//! Listening, dialling, and how soon the kernel gives a connection up.
+//! Listening, dialling, what the kernel knows of a connection, and how soon it gives one up.
 
 use anyhow::{Context, Result};
 use socket2::{SockRef, TcpKeepalive};
@@ -38,6 +38,80 @@ fn make_room_to_receive(stream: &TcpStream) -> io::Result<()> {
             unsafe { libc::setsockopt(stream.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, at, len) };
         if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     })
+}
+
+/// What the kernel knows of one connection's sending side.
+#[derive(Clone, Copy, Default)]
+pub struct Path {
+    /// What its congestion control lets it have in flight, and what it has.
+    pub window_bytes: usize,
+    pub flying_bytes: usize,
+    pub unsent_bytes: usize,
+    /// How many times in a row it has waited in vain for an acknowledgement.
+    pub timeouts: u8,
+    pub has_lost_packets: bool,
+    pub round_trip: Duration,
+    pub least_round_trip: Duration,
+}
+
+impl Path {
+    /// On a shorter path, one connection makes up for a loss at once.
+    const LONG: Duration = Duration::from_millis(1);
+
+    #[expect(unsafe_code, reason = "no safe library reads this option")]
+    pub fn of(stream: &TcpStream) -> Self {
+        use std::os::fd::AsRawFd;
+        // SAFETY: the struct holds only numbers, and the kernel writes at most `len` bytes of it.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (at, mut len) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
+            libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, at, &raw mut len);
+            info
+        };
+        let bytes = |packets: u32| packets as usize * info.tcpi_snd_mss as usize;
+        let flying =
+            (info.tcpi_unacked + info.tcpi_retrans).saturating_sub(info.tcpi_sacked + info.tcpi_lost);
+        Self {
+            window_bytes: bytes(info.tcpi_snd_cwnd),
+            flying_bytes: bytes(flying),
+            unsent_bytes: info.tcpi_notsent_bytes as usize,
+            timeouts: info.tcpi_retransmits,
+            has_lost_packets: info.tcpi_total_retrans > 0,
+            round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+            least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+        }
+    }
+
+    /// How much more would leave at once.
+    pub fn room_bytes(&self) -> usize {
+        self.window_bytes.saturating_sub(self.flying_bytes + self.unsent_bytes)
+    }
+
+    /// In thousandths of a round trip, about how long so many more bytes would wait to leave.
+    pub fn wait_for(&self, bytes: usize) -> usize {
+        1000 * (self.unsent_bytes + bytes) / self.window_bytes.max(1)
+    }
+
+    /// Whether bytes wait for its window. A receiver that does not read leaves the window empty.
+    pub fn is_full(&self) -> bool {
+        self.unsent_bytes > 0 && self.flying_bytes >= self.window_bytes * 3 / 4
+    }
+
+    /// Whether its window is small from lost packets. On a path that is itself full, a queue lengthens the round trip.
+    pub fn is_lossy(&self) -> bool {
+        self.has_lost_packets
+            && self.least_round_trip >= Self::LONG
+            && self.round_trip < 2 * self.least_round_trip
+    }
+
+    /// Whether nothing gets through. A peer that is only frozen has its kernel answer for it.
+    pub fn is_stuck(&self) -> bool {
+        self.timeouts >= 2
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.flying_bytes + self.unsent_bytes == 0 && self.timeouts == 0
+    }
 }
 
 /// How the kernel tells that the other end has gone.

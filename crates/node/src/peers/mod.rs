@@ -3,11 +3,13 @@
 //! A link is everything that joins this node to one peer for a while: a connection for each
 //! [`Channel`], used both ways, and a second only if two dials crossed. It ends as a whole, when any
 //! of its connections fails, and the core then gets one `PeerDown`, after the link's last message
-//! and before the next link's first. Until then each channel delivers in order.
+//! and before the next link's first. Until then each channel delivers in order. Each such connection is a
+//! [`braid`], which may use several sockets and outlasts the loss of all but one.
 //!
 //! Each end draws a random ID for its link and opens every connection with it. That tells a crossed
 //! dial, which joins the link, from a peer that has started afresh, which replaces it.
 
+mod braid;
 mod connection;
 mod gather;
 mod letter;
@@ -15,6 +17,7 @@ mod pulse;
 mod strangers;
 mod tls;
 mod twin;
+mod wire;
 
 pub use connection::{call, serve};
 pub use strangers::introduce;
@@ -111,6 +114,8 @@ struct Link {
     began: Instant,
     /// By [`Channel`].
     ways: [Way; 2],
+    /// One for each of its connections that is a braid.
+    doors: Mutex<Vec<wire::Door>>,
     /// Has the main channel ask the peer to dial the bulk one.
     wants_bulk: Notify,
     /// Held to hand the core this link's messages, and to end the link.
@@ -305,10 +310,11 @@ impl Table {
     fn link(&mut self, peer: PublicKey) -> Arc<Link> {
         let begin = || Link {
             peer,
-            id: LinkId(rand::random_range(1..=u64::MAX)),
+            id: LinkId(rand::random_range(2..=u64::MAX)),
             peers_id: OnceLock::new(),
             began: Instant::now(),
             ways: Default::default(),
+            doors: Mutex::default(),
             wants_bulk: Notify::new(),
             delivering: Mutex::new(()),
             host: OnceLock::new(),

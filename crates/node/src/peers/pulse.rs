@@ -12,9 +12,14 @@ use tokio::time::Instant;
 
 /// A frame's whole content, which no message has.
 pub(super) const RECEIPT: &[u8] = &[0xff];
-const PERIOD: Duration = Duration::from_secs(5);
+pub(super) const PERIOD: Duration = Duration::from_secs(5);
 /// The ends of periods that a sender waits through. The first may come at once, so this is 20 to 25 s.
 const SILENT_PERIODS: u8 = 5;
+
+/// Periods of whole seconds count from `origin`, so that all links share one wake-up.
+pub(super) fn end_of_period(origin: Instant, period: Duration) -> Instant {
+    origin + period * ((origin.elapsed().as_secs() / period.as_secs()) as u32 + 1)
+}
 
 #[derive(Default)]
 pub(super) struct Pulse {
@@ -42,11 +47,10 @@ impl Pulse {
         self.owes_answer.fetch_or(has_message, Relaxed);
     }
 
-    /// Resolves once the channel is dead. Periods count from `origin`, so that all links share one wake-up.
+    /// Resolves once the channel is dead.
     pub async fn keep(&self, origin: Instant) -> Error {
         loop {
-            let periods = origin.elapsed().as_secs() / PERIOD.as_secs();
-            tokio::time::sleep_until(origin + PERIOD * (periods as u32 + 1)).await;
+            tokio::time::sleep_until(end_of_period(origin, PERIOD)).await;
             if !self.has_sent_in_period.swap(false, Relaxed) && self.owes_answer.swap(false, Relaxed) {
                 self.receipt_is_due.notify_one();
             }

@@ -107,6 +107,19 @@ pub fn is_mismatch(error: &anyhow::Error) -> bool {
     )
 }
 
+/// The version that the two ends have agreed on.
+pub fn version(stream: &Stream) -> Option<Version> {
+    str::from_utf8(stream.get_ref().1.alpn_protocol()?).ok()?.split('/').nth(1)?.parse().ok()
+}
+
+/// Bytes that only the two ends of this connection know.
+pub fn shared_secret<const N: usize>(stream: &Stream, label: &[u8]) -> Result<[u8; N]> {
+    Ok(match stream {
+        TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; N], label, None)?,
+        TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; N], label, None)?,
+    })
+}
+
 fn proved_key(stream: &Stream) -> Result<PublicKey> {
     let (_, state) = stream.get_ref();
     ensure!(state.alpn_protocol().is_some(), "it named no network");
@@ -218,8 +231,7 @@ mod tests {
         for (spoken, agreed) in [([11, 10], 10), ([10, 11], 10), ([11, 11], 11), ([12, 11], 11)] {
             let (near, far) = dial_speaking(0, 2, spoken).await;
             for end in [near.unwrap(), far.unwrap().0] {
-                let name = end.get_ref().1.alpn_protocol().unwrap();
-                assert!(name.starts_with(format!("keelway/{agreed}/").as_bytes()));
+                assert_eq!(version(&end), Some(agreed));
             }
         }
         let (near, far) = dial_speaking(0, 2, [10, 12]).await;

@@ -1,0 +1,135 @@
+//! Cuts a stream into numbered pieces, and puts the other end's in order. It does no I/O.
+//!
+//! A piece is kept until the other end says that it has taken it, so it can be sent again on another strand. Every
+//! header says how many pieces its sender has taken. A header with no bytes is a notice, whose number names a strand
+//! that its sender has closed, or is zero.
+
+use bytes::{Buf, BufMut, Bytes};
+use std::collections::{BTreeMap, VecDeque};
+
+/// The number, the count of pieces taken, and the length.
+const HEADER_BYTES: usize = 8 + 8 + 2;
+/// With its header, a piece fits one TLS record.
+pub const PIECE_BYTES: usize = (16 << 10) - HEADER_BYTES;
+/// What a piece counts for beyond its bytes.
+const OVERHEAD_BYTES: usize = 96;
+/// No piece is cut while so much is kept. Linux lets one connection hold as much by default.
+pub const WINDOW_BYTES: usize = 4 << 20;
+/// An end that has taken so much says so, even if it has nothing to send.
+const NOTICE_BYTES: usize = WINDOW_BYTES / 16;
+
+/// Both ends know a strand by the same ID, which is never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StrandId(pub u64);
+
+/// What has come on a strand.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Heard {
+    Piece,
+    Notice { closed: Option<StrandId> },
+}
+
+/// The other end has sent what no honest node does.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Breach(pub &'static str);
+
+#[derive(Default)]
+pub struct Pieces {
+    /// Each with its header, and the strand that it last went on. The first has the number `confirmed`.
+    kept: VecDeque<(Bytes, StrandId)>,
+    confirmed: u64,
+    kept_bytes: usize,
+    /// The other end's, from the number `taken` on.
+    held: BTreeMap<u64, Bytes>,
+    held_bytes: usize,
+    taken: u64,
+    /// What has been taken since the last header was made.
+    untold_bytes: usize,
+}
+
+impl Pieces {
+    pub fn has_room(&self) -> bool {
+        self.kept_bytes < WINDOW_BYTES
+    }
+
+    /// The next piece, to be sent on `strand`. There must be room, and from one to [`PIECE_BYTES`] bytes.
+    pub fn cut(&mut self, bytes: &[u8], strand: StrandId) -> Bytes {
+        assert!(self.has_room() && (1..=PIECE_BYTES).contains(&bytes.len()));
+        let piece = self.frame(self.confirmed + self.kept.len() as u64, bytes);
+        self.kept.push_back((piece.clone(), strand));
+        self.kept_bytes += bytes.len() + OVERHEAD_BYTES;
+        piece
+    }
+
+    pub fn owes_notice(&self) -> bool {
+        self.untold_bytes >= NOTICE_BYTES
+    }
+
+    pub fn notice(&mut self, closed: Option<StrandId>) -> Bytes {
+        self.frame(closed.map_or(0, |strand| strand.0), &[])
+    }
+
+    fn frame(&mut self, number: u64, bytes: &[u8]) -> Bytes {
+        let mut frame = Vec::with_capacity(HEADER_BYTES + bytes.len());
+        frame.put_u64_le(number);
+        frame.put_u64_le(self.taken);
+        frame.put_u16_le(bytes.len() as u16);
+        frame.put_slice(bytes);
+        self.untold_bytes = 0;
+        frame.into()
+    }
+
+    /// The pieces that may have been lost with the strand `closed`, to be sent on `strand`.
+    pub fn again(&mut self, closed: StrandId, strand: StrandId) -> impl Iterator<Item = Bytes> {
+        self.kept.iter_mut().filter(move |(_, last)| *last == closed).map(move |(piece, last)| {
+            *last = strand;
+            piece.clone()
+        })
+    }
+
+    /// Takes the first piece or notice off `incoming`, if all of it is there.
+    pub fn hear(&mut self, incoming: &mut &[u8]) -> Result<Option<Heard>, Breach> {
+        let Some((mut header, rest)) = incoming.split_at_checked(HEADER_BYTES) else { return Ok(None) };
+        let (number, taken, len) = (header.get_u64_le(), header.get_u64_le(), header.get_u16_le().into());
+        if len > PIECE_BYTES {
+            return Err(Breach("it sent a piece that is over the limit"));
+        } else if taken > self.confirmed + self.kept.len() as u64 {
+            return Err(Breach("it confirmed a piece that was never sent"));
+        }
+        let Some((bytes, rest)) = rest.split_at_checked(len) else { return Ok(None) };
+        *incoming = rest;
+        for (piece, _) in self.kept.drain(..taken.saturating_sub(self.confirmed) as usize) {
+            self.kept_bytes -= piece.len() - HEADER_BYTES + OVERHEAD_BYTES;
+        }
+        self.confirmed = self.confirmed.max(taken);
+        if bytes.is_empty() {
+            return Ok(Some(Heard::Notice { closed: (number > 0).then_some(StrandId(number)) }));
+        }
+        if number >= self.taken && !self.held.contains_key(&number) {
+            self.held_bytes += len + OVERHEAD_BYTES;
+            self.held.insert(number, Bytes::copy_from_slice(bytes));
+        }
+        if self.held_bytes > WINDOW_BYTES + PIECE_BYTES + OVERHEAD_BYTES {
+            return Err(Breach("it sent more than the window allows"));
+        }
+        Ok(Some(Heard::Piece))
+    }
+
+    /// Moves as much of the other end's stream into `out` as has come and fits. Returns how much that was.
+    pub fn take(&mut self, out: &mut impl BufMut) -> usize {
+        let room = out.remaining_mut();
+        while out.has_remaining_mut()
+            && let Some(mut next) = self.held.first_entry().filter(|next| *next.key() == self.taken)
+        {
+            let mut freed = next.get().len().min(out.remaining_mut());
+            out.put_slice(&next.get()[..freed]);
+            next.get_mut().advance(freed);
+            if next.get().is_empty() {
+                next.remove();
+                (self.taken, freed) = (self.taken + 1, freed + OVERHEAD_BYTES);
+            }
+            (self.held_bytes, self.untold_bytes) = (self.held_bytes - freed, self.untold_bytes + freed);
+        }
+        room - out.remaining_mut()
+    }
+}
