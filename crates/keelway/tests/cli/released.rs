@@ -37,6 +37,30 @@ fn the_data_of_09b51ef6_opens_whole() {
 }
 
 #[test]
+fn the_data_of_0_6_0_opens_whole() {
+    opens_whole("0.6.0");
+}
+
+#[test]
+fn the_backup_cursors_and_group_of_0_6_0_go_on() {
+    places_go_on("0.6.0-places");
+}
+
+#[test]
+fn the_batches_withdrawals_app_and_archive_of_0_6_0_go_on() {
+    let shell = Shell::offline();
+    let _node = open(&shell, "0.6.0-batches");
+    for read in ["keelway read lot --json", "keelway read lot --archive archive --json"] {
+        assert_eq!(shell.ok(read), shell.ok("cat entries.json"));
+    }
+    shell.ok("keelway verify backup.kwb && keelway app sync house");
+    shell.fails(4, "keelway write lot withdrawn --key alice --timeout 1s", "");
+    shell.ok("seq 10 | keelway write lot --batch --id ten --key bob; keelway write lot more --key bob");
+    shell.ok("keelway archive lot --to archive && keelway ns trim lot --below 1000");
+    assert_eq!(shell.data("keelway read lot --archive archive").len(), 2011);
+}
+
+#[test]
 fn the_backup_cursors_and_group_of_0_5_0_go_on() {
     places_go_on("0.5.0-places");
 }
