@@ -37,7 +37,8 @@ pub enum Start {
     Last,
     /// The entry after that.
     Next,
-    /// The entry after a cursor's. It is an error if the log is shorter than the cursor, or differs.
+    /// The entry after a cursor's, whatever the read's [time](Read::since). It is an error if the log is shorter than
+    /// the cursor, or differs.
     After(Cursor),
     /// The last data entry that is kept when the read starts, or the next entry if there is none.
     LastData,
@@ -63,7 +64,7 @@ pub struct Read {
     /// its room. Its consumer then reads without following.
     pub gives_way: bool,
     /// Entries that are stamped before this are passed over. A read from the start searches for the first other one,
-    /// among those that are kept.
+    /// among those that are kept. It is part of the start, so a cursor replaces it.
     pub since: Option<Time>,
     /// Has a follow give only the newest data entry, at most this often. From the start, it begins with the last data.
     pub latest: Option<Duration>,

@@ -48,7 +48,7 @@ pub(crate) struct Reader {
     pub lively: bool,
     /// Whether its committee was last said to be down, so that the pages asked for will not come soon.
     pub is_stalled: bool,
-    /// Whether its start has moved up to a floor, and it has not caught up since.
+    /// Whether its start has moved up to a floor or a time, and it has not caught up since.
     pub has_moved: bool,
     /// The trim or deletion that has ended it, while it finds out whether a recovery has also lost its entries.
     pub cut_off: Option<ReadError>,

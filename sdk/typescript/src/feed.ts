@@ -63,7 +63,7 @@ export interface Span {
   wait: boolean;
   /** Whether a follow fails as `busy` when there is no room for it. */
   givesWay?: boolean;
-  /** Entries that are stamped before this are passed over. A read from `earliest` searches for the first other one. */
+  /** Entries that are stamped before this are passed over, unless it starts at a cursor. From `earliest` it searches. */
   since?: number | undefined;
   /** Has a follow give only the newest data entry, at most this often. */
   latestMs?: number | undefined;
@@ -109,7 +109,7 @@ export class Feed {
   private hasHandedOn = false;
   /** Whether the start may still move past entries that were trimmed. */
   private mayMove: boolean;
-  /** From a move up to a floor until it has caught up, the number under which its ranges count as one read. */
+  /** From a move up to a floor or a time until it has caught up, the number under which its ranges count as one read. */
   private number: number | undefined;
   private static numbered = 0;
   /** The end of a range that was fixed in an earlier era, or 0. */
@@ -146,6 +146,9 @@ export class Feed {
     const bare = typeof span.from === "object" && !span.floor ? span.from.seq : 0;
     const floor = queries.view.takeTrim(ns, bare);
     if (floor) this.span = { ...span, floor };
+    // Every read passes through here, so no caller can make one skip what follows a saved place.
+    if (typeof span.from === "object" && span.from.era !== undefined)
+      this.span = { ...this.span, since: undefined };
     this.mayMove = span.from === "earliest" || span.from === "last";
     if (span.latestMs === undefined) return;
     this.newest = new Newest(span.latestMs, {
@@ -248,6 +251,11 @@ export class Feed {
     }
     const seq = found ? found.seq - 1 : end;
     this.place = { seq, root: found && rootIn(found.page, seq), era };
+    if (goal !== "last-data") {
+      // The floor may be at this entry, or reach it soon. So the read goes on as one from the floor does.
+      if (found) this.number ??= Feed.numbered++;
+      return found && this.seek(found.page);
+    }
     this.mayMove = false;
     if (this.newest) this.newest.begin(found);
     else if (found) this.hold(found.page);

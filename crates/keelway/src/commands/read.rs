@@ -132,8 +132,6 @@ impl Source {
         let ns = self.ns(context)?;
         let from = self.from.start(context, ns, self.app.is_some()).await?;
         let since = self.from.since();
-        let why = "an archive is read from a number, a cursor or `earliest`";
-        ensure!(since.is_none() || self.archive.is_none(), Exit::Usage.because(why));
         let read = Read { access, from, to, since, latest, follow: self.follow, ..Read::new(ns) };
         let store = |url| anyhow::Ok(Store::open(url, context.network()?, ns, context.global.timeout)?);
         let archive = self.archive.as_deref().map(store).transpose()?;

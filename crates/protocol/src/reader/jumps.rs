@@ -41,7 +41,8 @@ impl Pace {
 }
 
 impl Read {
-    /// The same read, with the start that its other fields imply.
+    /// The same read, with the start that its other fields imply. Every read passes through here, so no caller can
+    /// make one skip what follows a saved place.
     pub(crate) fn settled(self) -> Self {
         let latest = self.latest.filter(|_| self.follow);
         let from = match self.from {
@@ -53,7 +54,8 @@ impl Read {
             }
             from => from,
         };
-        Self { from, latest, ..self }
+        let since = self.since.filter(|_| !matches!(from, Start::After(_)));
+        Self { from, since, latest, ..self }
     }
 }
 
@@ -133,7 +135,10 @@ impl Reader {
         if self.is_announced {
             self.read.from = Start::At(position + 1);
         }
-        if let Some((seq, mut opened)) = search.found {
+        if !self.is_announced && self.read.from == Start::Earliest {
+            // The floor may be at this entry, or reach it soon. So the read goes on as one from the floor does.
+            self.has_moved = position < self.size;
+        } else if let Some((seq, mut opened)) = search.found {
             if let Some(pace) = &mut self.pace {
                 opened.entries.retain(|entry| entry.seq <= seq);
                 pace.has_found = true;
