@@ -4,8 +4,8 @@ use crate::trims::{Keep, Trims, other_history};
 use crate::{Error, Part, Store, store::Starts, walk::Walk};
 use bytes::Bytes;
 use keelway_client::format::{Era, Page, Seq};
-use keelway_client::{Access, Client, Cursor, ExportError, Read, ReadError, Start};
-use std::{sync::Arc, time::Duration};
+use keelway_client::{Access, Client, Cursor, Export, ExportError, Read, ReadError, Reader, Start};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -47,11 +47,32 @@ struct Gathered {
     policy_bytes: u64,
 }
 
+/// Where a run goes on.
+struct Opening {
+    cursor: Cursor,
+    /// The read from there, if that is the floor. In a log that ages steadily, no later read could begin there.
+    reader: Option<Reader>,
+    trims: Trims,
+    /// Whether this era's row has its start.
+    has_start: bool,
+}
+
+/// The entries from `from` on that a row lacks, though it has later ones.
+fn holes(parts: &[Part], from: Seq) -> Vec<RangeInclusive<Seq>> {
+    let (mut parts, mut next, mut holes) = (parts.to_vec(), from, Vec::new());
+    parts.sort_unstable_by_key(|part| part.first);
+    for part in parts {
+        holes.extend((part.first > next).then(|| next..=part.first - 1));
+        next = next.max(part.last.saturating_add(1));
+    }
+    holes
+}
+
 impl Archiver {
     /// Goes on from wherever the archive ends. After an error that [may pass](Error::may_pass), call it again.
     pub async fn run(&self, report: impl Fn(Event)) -> Result<(), Error> {
         loop {
-            match self.run_once(&report).await {
+            match (Self { store: self.store.pinned()?, ..self.clone() }).run_once(&report).await {
                 // Another archiver may have stored those entries, which the next start finds out.
                 Err(Error::Live(ExportError::Read(ReadError::Trimmed { .. }))) => sleep(REST).await,
                 Err(
@@ -64,7 +85,7 @@ impl Archiver {
     }
 
     async fn run_once(&self, report: impl Fn(Event)) -> Result<(), Error> {
-        let (cursor, mut trims, mut has_start) = self.open().await?;
+        let Opening { cursor, reader, mut trims, mut has_start } = self.open(&report).await?;
         report(Event::Opened(cursor.seq));
         let ((cut, mut to_store), (stored, mut to_trim)) =
             (mpsc::channel::<(Part, Bytes)>(1), mpsc::unbounded_channel());
@@ -92,19 +113,20 @@ impl Archiver {
             }
         };
         // What was fetched before a read failed is still stored.
-        tokio::try_join!(async { Ok(self.fetch(cursor, cut).await) }, storing, trimming)?.0
+        tokio::try_join!(async { Ok(self.fetch(cursor, reader, cut).await) }, storing, trimming)?.0
     }
 
     pub(crate) fn read(&self) -> Read {
         Read { access: self.access.clone(), ..Read::new(self.store.ns) }
     }
 
-    /// Where to go on, what may be trimmed, and whether this era's row has its start.
-    async fn open(&self) -> Result<(Cursor, Trims, bool), Error> {
-        // An export holds the node's word for the floor against the policy.
-        let kept = self.client.export(self.store.ns, self.access.clone(), None, None).await?;
-        let (era, floor, size) = (kept.era, kept.first, kept.last);
-        drop(kept);
+    /// All that the live log keeps. An export holds the node's word for the floor against the policy.
+    async fn kept(&self) -> Result<Export, Error> {
+        Ok(self.client.export(self.store.ns, self.access.clone(), None, None).await?)
+    }
+
+    async fn open(&self, report: impl Fn(Event)) -> Result<Opening, Error> {
+        let Export { era, first: mut floor, last: mut size, .. } = self.kept().await?;
         let starts = self.store.starts().await?;
         if starts.latest_era() > Some(era) {
             let why = "the archive is of a later era than the node's log: use another node";
@@ -112,8 +134,20 @@ impl Archiver {
         }
         let mut first = starts.of(era);
         let mut parts = self.store.parts_from(era, first.map_or(0, |_| floor - 1)).await?;
+        let mut reader = None;
+        if parts.is_empty() && first.is_none() {
+            let live = reader.insert(self.client.read(self.read().start(Start::Earliest)).await?);
+            let start = live.cursor();
+            if start.era != era {
+                return Err(Error::Recovered);
+            } else if start.seq >= floor && start.seq >= self.kept().await?.first {
+                let why = "the node names a floor that the policy does not show: use another node";
+                return Err(ExportError::Unsettled(why.into()).into());
+            }
+            (floor, size) = (start.seq + 1, live.head().item.size);
+        }
         if parts.is_empty() && first.is_none_or(|first| first < floor) {
-            self.check_reaches(&starts, era, floor).await?;
+            self.check_reaches(&starts, era, floor, reader.as_mut().map(Reader::cursor)).await?;
         }
         if first.is_none() {
             // An earlier run stopped just after its first part, or there is nothing to store yet.
@@ -122,14 +156,54 @@ impl Archiver {
                 self.store.put_start(era, first).await?;
             }
         }
+        for hole in holes(&parts, floor.max(first.unwrap_or(floor))) {
+            parts.extend(self.fill(hole, era, floor, &report).await?);
+        }
+        parts.sort_unstable();
         // No era gives a number twice, so the last part need not be fetched. It may be in cold storage.
         let cursor = Cursor::bare(self.store.ns, parts.last().map_or(floor - 1, |part| part.last), era);
         parts.retain(|part| part.last >= floor);
-        Ok((cursor, Trims { era, floor, parts }, first.is_some()))
+        Ok(Opening { cursor, reader, trims: Trims { era, floor, parts }, has_start: first.is_some() })
+    }
+
+    /// Stores what the live log still has of a hole, and returns those parts.
+    async fn fill(
+        &self,
+        hole: RangeInclusive<Seq>,
+        era: Era,
+        floor: Seq,
+        report: impl Fn(Event),
+    ) -> Result<Vec<Part>, Error> {
+        let mut cursor = Cursor::bare(self.store.ns, hole.start() - 1, era);
+        let from = if *hole.start() == floor { Start::Earliest } else { Start::After(cursor) };
+        let reader = self.client.read(self.read().start(from).to(*hole.end())).await?;
+        let ((cut, mut to_store), mut stored) = (mpsc::channel::<(Part, Bytes)>(1), Vec::new());
+        let fetching = async move {
+            let mut gathered = Gathered::default();
+            let ended = self.fetch_to_end(&mut cursor, Some(reader), &mut gathered, &cut).await?;
+            self.cut(&mut gathered, &cut).await.map(|()| ended)
+        };
+        let storing = async {
+            while let Some((part, file)) = to_store.recv().await {
+                self.store.put(part, file).await?;
+                report(Event::Stored(part));
+                stored.push(part);
+            }
+            Ok(())
+        };
+        tokio::try_join!(fetching, storing)?.0?;
+        Ok(stored)
     }
 
     /// Checks that the archive has the live log's own entries up to its `floor`, though no part of this `era` does.
-    async fn check_reaches(&self, starts: &Starts, era: Era, floor: Seq) -> Result<(), Error> {
+    /// `live` is the place there, if a read has begun at it.
+    async fn check_reaches(
+        &self,
+        starts: &Starts,
+        era: Era,
+        floor: Seq,
+        live: Option<Cursor>,
+    ) -> Result<(), Error> {
         let last = floor - 1;
         let Some((row, _)) = starts.row_of(last) else { return Ok(()) };
         let parts = self.store.parts_from(row, last).await?;
@@ -142,6 +216,9 @@ impl Archiver {
             return Err(if first > last { trimmed() } else { Error::Overtaken { first, last } });
         }
         let cursor = Walk::after(&self.store, last, parts).await?;
+        if let Some(root) = live.and_then(|live| live.root) {
+            return if cursor.root == Some(root) { Ok(()) } else { Err(Error::OtherHistory { last }) };
+        }
         let compare = async {
             let mut live = self.client.read(self.read().start(Start::After(cursor)).to(floor)).await?;
             Ok(live.next_batch().await.transpose().map(drop)?)
@@ -149,10 +226,15 @@ impl Archiver {
         compare.await.map_err(other_history(last))
     }
 
-    async fn fetch(&self, mut cursor: Cursor, cut: mpsc::Sender<(Part, Bytes)>) -> Result<(), Error> {
+    async fn fetch(
+        &self,
+        mut cursor: Cursor,
+        mut reader: Option<Reader>,
+        cut: mpsc::Sender<(Part, Bytes)>,
+    ) -> Result<(), Error> {
         let mut gathered = Gathered::default();
         let ended = loop {
-            match self.fetch_to_end(&mut cursor, &mut gathered, &cut).await? {
+            match self.fetch_to_end(&mut cursor, reader.take(), &mut gathered, &cut).await? {
                 Ok(()) if self.follow => {}
                 ended => break ended,
             }
@@ -177,10 +259,15 @@ impl Archiver {
     async fn fetch_to_end(
         &self,
         cursor: &mut Cursor,
+        opened: Option<Reader>,
         gathered: &mut Gathered,
         cut: &mpsc::Sender<(Part, Bytes)>,
     ) -> Result<Result<(), ReadError>, Error> {
-        let mut reader = match self.client.read(self.read().start(Start::After(*cursor))).await {
+        let opened = match opened {
+            Some(reader) => Ok(reader),
+            None => self.client.read(self.read().start(Start::After(*cursor))).await,
+        };
+        let mut reader = match opened {
             Ok(reader) => reader,
             Err(error) => return Ok(Err(error)),
         };

@@ -26,12 +26,13 @@ pub struct Joined {
 impl Joined {
     /// The read starts at a number, after a cursor, or at the archive's earliest entry.
     pub async fn open(client: &Client, store: Store, mut read: Read) -> Result<Self, Error> {
-        let first = store.starts().await?.earliest().ok_or(Error::NoArchive)?;
+        let starts = store.starts().await?;
+        let first = starts.earliest().ok_or(Error::NoArchive)?;
         if read.from == Start::Earliest {
             read.from = Start::At(first);
         }
-        let cursor = match read.from {
-            Start::At(seq) => Walk::before(&store, seq),
+        let mut cursor = match read.from {
+            Start::At(seq) if read.since.is_none() => Walk::before(&store, seq),
             Start::After(cursor) => cursor,
             _ => return Err(Error::Usage("an archive is read from a number, a cursor or `earliest`".into())),
         };
@@ -44,6 +45,12 @@ impl Joined {
             Err(ReadError::Timeout(_)) => None,
             learned => learned.map(|()| Some(client.trust().era(store.ns)))?,
         };
+        let is_number = matches!(read.from, Start::At(_));
+        if is_number {
+            // A number means that entry of the present log, so no earlier recovery counts against the place.
+            cursor.era = present_era.max(starts.latest_era()).unwrap_or_default();
+        }
+        read.since = None;
         let (client, walk) = (client.clone(), Walk::new(&store, cursor, Vec::new()));
         let mut joined = Self {
             client,
@@ -57,6 +64,10 @@ impl Joined {
             overtaken: None,
         };
         joined.enter_archive().await?;
+        if is_number && present_era.is_some() && joined.walk_to < cursor.seq {
+            // Only the live log can say whether it has reached the place. The first batch reports a failure.
+            joined.live = joined.client.read(joined.read.clone()).await.ok();
+        }
         Ok(joined)
     }
 

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream::BoxStream};
 use keelway_client::format::{Era, NsId, Seq};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
-use std::os::unix::fs::DirBuilderExt;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 const STARTS: &str = "starts";
 /// A transfer gets the time that it would take at this rate, on top of the user's.
@@ -19,6 +19,9 @@ const SLOWEST_BYTES_PER_S: u64 = 256 << 10;
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
     place: Path,
+    /// The same, unless it is in a bucket, and its device and inode once it is [pinned](Store::pinned).
+    folder: Option<PathBuf>,
+    pin: Option<(u64, u64)>,
     patience: Duration,
     network: NsId,
     pub(crate) ns: NsId,
@@ -68,7 +71,8 @@ impl Store {
             Some(_) => return Err(Error::Usage("an archive is a folder, or s3://BUCKET/PATH".into())),
         };
         let prefix = Path::parse(prefix).map_err(|why| Error::Usage(why.to_string()))?;
-        Ok(Self { objects, place: prefix.join(ns.to_string()), patience, network, ns })
+        let folder = scheme_of(url).is_none().then(|| std::path::Path::new(url).join(ns.to_string()));
+        Ok(Self { objects, place: prefix.join(ns.to_string()), folder, pin: None, patience, network, ns })
     }
 
     /// As [`Store::open`], but makes the folders that are missing, for their owner alone.
@@ -84,6 +88,27 @@ impl Store {
             make().map_err(|why| Error::Store(format!("cannot make a folder in {url}: {why}")))?;
         }
         Self::open(url, network, ns, patience)
+    }
+
+    /// A store whose requests fail once its folder is gone or is another one, as when a volume is unmounted. A put
+    /// would otherwise make the folder anew.
+    pub(crate) fn pinned(&self) -> Result<Self, Error> {
+        Ok(Self { pin: self.inode()?, ..self.clone() })
+    }
+
+    fn inode(&self) -> Result<Option<(u64, u64)>, Error> {
+        let Some(folder) = &self.folder else { return Ok(None) };
+        let found = folder.metadata().map_err(|why| {
+            Error::Store(format!("cannot reach {}: {why}: mount its volume again", folder.display()))
+        })?;
+        Ok(Some((found.dev(), found.ino())))
+    }
+
+    fn check_pin(&self) -> Result<(), Error> {
+        if self.pin.is_some() && self.pin != self.inode()? {
+            return Err(Error::Store("another folder has taken its place".into()));
+        }
+        Ok(())
     }
 
     /// The parts of `era` that reach entry `seq` or lie after it, in order. Two archivers' parts may overlap.
@@ -167,7 +192,10 @@ impl Store {
             self.patience.saturating_mul(2).saturating_add(Duration::from_secs(bytes / SLOWEST_BYTES_PER_S));
         let late =
             |_| Error::Store(format!("a request took over {limit:?}: on a slow link, raise the time-out"));
-        Ok(tokio::time::timeout(limit, request).await.map_err(late)??)
+        self.check_pin()?;
+        let answer = tokio::time::timeout(limit, request).await;
+        self.check_pin()?;
+        Ok(answer.map_err(late)??)
     }
 
     fn path(&self, name: impl ToString) -> Path {

@@ -45,7 +45,7 @@ fn a_read_joins_the_archive_and_the_live_log() {
 }
 
 #[test]
-fn a_missing_or_damaged_part_stops_both_reads_and_trims() {
+fn a_missing_part_stops_reads_and_a_damaged_one_trims_too() {
     let (shell, parts) = three_parts();
     shell.ok(
         "keelway ns create other; seq 10 | keelway write other --lines; keelway archive other --to foreign",
@@ -63,7 +63,9 @@ fn a_missing_or_damaged_part_stops_both_reads_and_trims() {
         ("cp vault/*/*/*from-1-* $part", 2, "something other"),
     ] {
         shell.ok(&format!("part={}; cp $part whole; {harm}", parts[part]));
-        shell.fails(6, &format!("{ARCHIVE} --keep 0B"), words);
+        if !words.starts_with("lacks") {
+            shell.fails(6, &format!("{ARCHIVE} --keep 0B"), words);
+        }
         let read = shell.exits(6, &format!("{READ} --raw"));
         assert!(read.stderr.contains(words), "{harm}: {}", read.stderr);
         assert_eq!(Vec::from_iter(read.stdout.lines()), numbers(1..=10 * part as u32), "{harm}");
@@ -74,6 +76,33 @@ fn a_missing_or_damaged_part_stops_both_reads_and_trims() {
     shell.ok(&format!("{ARCHIVE} --keep 0B; rm {}", parts[2]));
     shell.fails(6, &format!("{READ} --from 22"), "lacks entries 22 to 31");
     shell.fails(6, ARCHIVE, "entries 22 to 31 were trimmed");
+}
+
+#[test]
+fn a_run_fills_the_holes_that_the_live_log_can_before_it_trims() {
+    let (shell, parts) = three_parts();
+    for lost in [&parts[..1], &parts[1..2], &parts[..2]] {
+        shell.ok(&format!("rm {}; {ARCHIVE}", lost.join(" ")));
+        assert_eq!(shell.data(READ), numbers(1..=30));
+    }
+    shell.ok("rm vault/*/era-0/*-from-1-*");
+    assert_eq!(shell.json_lines(0, &format!("{ARCHIVE} --keep 0B")).last().unwrap()["floor"], 32);
+    assert_eq!(shell.data(READ), numbers(1..=30));
+}
+
+#[test]
+fn a_follow_stores_nothing_while_its_folder_is_away() {
+    let (shell, _) = three_parts();
+    let archiver = shell.start(&format!("{ARCHIVE} --follow --part-age 0s --json 2>said"));
+    shell.ok("keelway write lot 31");
+    assert_eq!(archiver.next().unwrap()["last_seq"], 32);
+    // An unmounted volume leaves an empty folder.
+    shell.ok("mv vault volume; mkdir vault; keelway write lot 32");
+    shell.ok("until grep -q 'mount its volume' said; do [[ -z $(ls vault) ]]; sleep 0.05; done");
+    shell.ok("mv -T volume vault");
+    assert_eq!(archiver.next().unwrap()["last_seq"], 33);
+    shell.ok("keelway ns trim lot --below 34");
+    assert_eq!(shell.data(READ), numbers(1..=32));
 }
 
 #[test]
@@ -204,6 +233,17 @@ fn an_archive_goes_on_through_recoveries_and_reads_as_the_log_that_remains() {
     recover(&shell, "two");
     trim_all(16, 18);
     assert_eq!(shell.data(READ), numbers(1..=18));
+}
+
+#[test]
+fn the_place_before_the_first_batch_can_be_resumed_after_any_start() {
+    let shell = after_a_loss();
+    shell.ok(ARCHIVE);
+    for (from, first) in [("earliest", 1), ("4", 3), ("12", 9), ("17", 14), ("99", 14)] {
+        let pipe = format!("keelway pipe lot --archive vault --cursor from-{from} --from {from} --exec");
+        shell.ok(&format!("{pipe} false || true"));
+        assert_eq!(shell.data(&format!("{pipe} cat")), numbers(first..=13));
+    }
 }
 
 #[test]
