@@ -97,7 +97,7 @@ impl Client {
     /// Reads every namespace that the catalog `read.ns` lists, each after its cursor among `places`.
     ///
     /// The first read, with no places, returns once it has fixed where `read.from` is in each. All of a later namespace
-    /// is new.
+    /// is new. The places replace `read.since` too.
     pub async fn read_app(
         &self,
         mut read: Read,
@@ -116,6 +116,7 @@ impl Client {
         let (mark_id, mut is_owed) = (notes::mark_id(read.ns), is_fixed);
         let mark = places.get(&mark_id).map(|mark| catalog.moved_by_hand(*mark, places.get(&read.ns)));
         let has_run = mark.is_some() || places.keys().any(|ns| catalog.lists(*ns));
+        read.since = read.since.filter(|_| !has_run);
         let (mut members, listers) = (HashSet::new(), catalog.listers.clone());
         listers.recall(places.values().copied());
         for place in places.values() {
@@ -370,7 +371,7 @@ impl AppReader {
         match polled {
             Err(error) | Ok(Poll::Ready(Some(Err((_, error @ ReadError::Stopped))))) => {
                 self.catalog.close();
-                self.lanes = Lanes::default();
+                (self.lanes, self.opened) = Default::default();
                 Poll::Ready(Some(Err(error)))
             }
             Ok(given) => given.map(|given| given.map(Ok)),
@@ -387,7 +388,11 @@ impl AppReader {
                 self.lanes.poll(cx, 2 * weight >= BATCH_WEIGHT || 2 * moved.len() >= BATCH_NAMESPACES)
         {
             match step {
-                Ok(piece) => {
+                Ok(mut piece) => {
+                    // A first read's time may not have come yet, and its places do not say so.
+                    let since = self.shared.read.since;
+                    piece.entries.drain(..piece.entries.partition_point(|entry| Some(entry.time) < since));
+                    piece.weight *= usize::from(!piece.entries.is_empty());
                     self.places.extend(piece.cursors());
                     moved.insert(piece.ns());
                     (weight, has_work) = (weight + piece.weight, has_work || piece.is_work());

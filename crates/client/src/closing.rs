@@ -23,19 +23,43 @@ pub struct ClosingWatch {
     /// A time that the log had reached at some moment.
     reached: (Time, Instant),
     ask_from: Instant,
+    /// Its last data as of its first head, if the time of that counts.
+    last_data: Option<Stamp>,
+}
+
+/// What is known of a data entry's time. It outlasts the entry.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stamp {
+    pub seq: Seq,
+    /// That in which it was read.
+    pub era: Era,
+    /// The entry is stamped no later than this.
+    pub time: Time,
+    pub is_exact: bool,
 }
 
 impl Client {
     /// When a namespace closes, with the extensions so far, and whether it has.
     pub async fn closing(&self, ns: NsId, access: Access) -> Result<ClosingWatch, ReadError> {
+        self.closing_with(ns, access, None).await
+    }
+
+    /// As [`Client::closing`], for a caller that has seen some data.
+    pub(crate) async fn closing_with(
+        &self,
+        ns: NsId,
+        access: Access,
+        known: Option<Stamp>,
+    ) -> Result<ClosingWatch, ReadError> {
         let policy = self.policy(ns, access.clone()).await?;
-        self.survey(&policy.entries, policy.head.item, policy.head.certificate.statement.era(), access).await
+        let era = policy.head.certificate.statement.era();
+        self.survey(&policy.entries, policy.head.item, era, access, known).await
     }
 
     /// As [`Client::closing`], as of a trail's head.
     pub async fn closing_at(&self, trail: &PolicyTrail, access: Access) -> Result<ClosingWatch, ReadError> {
         let head = trail.head().filter(|head| head.size > 0).ok_or(ReadError::NotFound)?;
-        self.survey(trail.entries(), head, trail.era(), access).await
+        self.survey(trail.entries(), head, trail.era(), access, None).await
     }
 
     async fn survey(
@@ -44,19 +68,31 @@ impl Client {
         head: Head,
         era: Era,
         access: Access,
+        known: Option<Stamp>,
     ) -> Result<ClosingWatch, ReadError> {
         let (mut bounds, began) = (ClosingBounds::new(policy, &head, era), Instant::now());
         let read = Read { access, ..Read::new(head.ns) };
-        if let Some(seq) = bounds.unread() {
+        let mut last_data = bounds.unread().map(|seq| {
+            let known = known.filter(|known| (known.seq, known.era) == (seq, era));
+            known.unwrap_or(Stamp { seq, era, time: head.time, is_exact: false })
+        });
+        if let Some(Stamp { time, is_exact: true, .. }) = last_data {
+            bounds.learn(time, era);
+        } else if let Some(Stamp { seq, time, is_exact, .. }) = &mut last_data {
+            let seq = *seq;
             match async { self.read(read.clone().from(seq).to(seq)).await?.next_batch().await.transpose() }
                 .await
             {
                 Ok(Some(batch)) => {
-                    bounds.learn(batch.entries[0].time, batch.page.head.certificate.statement.era())
+                    bounds.learn(batch.entries[0].time, batch.page.head.certificate.statement.era());
+                    if bounds.unread().is_none() {
+                        (*time, *is_exact) = (batch.entries[0].time, true);
+                    }
                 }
                 Ok(None) | Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }) => {
                     let later = self.head(head.ns, read.access.clone()).await?;
                     bounds.learn_dropped(&later.item, later.certificate.statement.era());
+                    bounds.learn_before(*time);
                 }
                 Err(error) => return Err(error),
             }
@@ -64,7 +100,15 @@ impl Client {
         let lineage = Lineage::of(&Eras::of(policy), head.size);
         let cursor = Cursor { ns: head.ns, seq: head.size, root: Some(head.root), era, lineage };
         let (read, reached) = (read.start(Start::After(cursor)).follow(), (head.time, began));
-        Ok(ClosingWatch { client: self.clone(), read, bounds, follow: None, reached, ask_from: began })
+        Ok(ClosingWatch {
+            client: self.clone(),
+            read,
+            bounds,
+            follow: None,
+            reached,
+            ask_from: began,
+            last_data,
+        })
     }
 }
 
@@ -77,6 +121,14 @@ impl ClosingWatch {
     pub(crate) fn outlook(&self) -> (Seq, Option<u64>) {
         let Start::After(first) = self.read.from else { unreachable!("it starts after a head") };
         (first.seq, self.bounds.left_ms(self.bounds.now()))
+    }
+
+    pub(crate) fn last_data(&self) -> Option<Stamp> {
+        self.last_data
+    }
+
+    pub(crate) fn had_closed(&self, time: Time) -> bool {
+        self.bounds.had_closed(time)
     }
 
     /// Follows the namespace until its state changes. None if it had closed already.

@@ -42,6 +42,8 @@ pub struct ClosingBounds {
     retention: Retention,
     /// That of the first head.
     policy_hash: Hash,
+    /// The time of the last entry that set any of the closing times.
+    set_at: Time,
 }
 
 impl ClosingBounds {
@@ -74,6 +76,7 @@ impl ClosingBounds {
         self.resumed = self.resumed.max(entry.write.resumed_era().unwrap_or(0));
         for change in entry.write.body.action.changes() {
             self.is_deleted |= matches!(change, Change::Delete);
+            self.set_at = if change.sets_closing() { entry.time } else { self.set_at };
             self.retention = self.retention.after(change).unwrap_or(self.retention);
         }
     }
@@ -115,15 +118,30 @@ impl ClosingBounds {
     }
 
     /// Takes in that [`ClosingBounds::unread`] was dropped before the head `later` of `era`. If no change of policy
-    /// can explain that, but only its age, it is so old.
+    /// can explain that, but only its age, it is so old. A limit on size keeps at least that much, and so the last entry.
     pub fn learn_dropped(&mut self, later: &Head, era: Era) {
-        if let Retention { max_age_ms: Some(age_ms), max_bytes: None } = self.retention
+        if let Retention { max_age_ms: Some(age_ms), max_bytes } = self.retention
+            && max_bytes != Some(0)
             && (era, later.policy_hash, Some(self.last)) == (self.era, self.policy_hash, self.unread)
         {
             let aged = Time(later.time.0.saturating_sub(age_ms.saturating_sub(RETENTION_LEAD_MS)));
             self.latest.see_data(aged.min(self.now));
         }
         self.see_head(later, era);
+    }
+
+    /// Takes in that [`ClosingBounds::unread`] is stamped no later than `time`.
+    pub fn learn_before(&mut self, time: Time) {
+        let mut latest = self.latest;
+        latest.see_data(time);
+        if latest.time() < self.latest.time() {
+            self.latest = latest;
+        }
+    }
+
+    /// Whether it had surely closed at `time`. An entry may set a closing time that is past, and so close it only then.
+    pub fn had_closed(&self, time: Time) -> bool {
+        self.set_at <= time && self.latest.time().is_some_and(|closing| closing <= time)
     }
 
     pub fn state(&self) -> ClosingState {

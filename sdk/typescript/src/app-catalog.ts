@@ -7,7 +7,7 @@
  */
 
 import { Listers } from "./app-listers.js";
-import { markAt } from "./app-starts.js";
+import { isError, markAt } from "./app-starts.js";
 import type { Client, ReadOptions } from "./client.js";
 import type { Place } from "./feed.js";
 import type { Entry } from "./format/page.js";
@@ -35,7 +35,7 @@ export class Catalog {
   readonly notes: [id: string, note: Place][] = [];
   /** The last entry read. */
   private seq = 0;
-  /** The last entry that was trimmed before the first read. */
+  /** The last entry that was trimmed before it was read. */
   private trimmed = 0;
   /** The last of those that was data, and so may have been a listing. */
   private trimmedData = 0;
@@ -72,25 +72,38 @@ export class Catalog {
     const { lastSeq, time } = await client.head(ns, { key, timeoutMs });
     if (lastSeq === 0) throw new ReadError("no_namespace", ns);
     catalog.time = time;
-    if (!isApp) return (catalog.add(ns), catalog);
-    const reader = (catalog.reader = await client.read(ns, { key, timeoutMs, from: "earliest" }));
-    const { seq, era } = parseCursor(reader.cursor(), "the cursor").get(ns)!;
-    [catalog.seq, catalog.trimmed, catalog.hasGaps] = [seq, seq, seq > 0 || era! > 0];
-    const policy = seq > 0 ? await client.policy(ns, { key, timeoutMs }).catch(closing(reader)) : [];
-    catalog.listers.owners.skipTo(seq, policy);
-    for await (const entries of reader.batches()) catalog.take(entries);
-    const changes = policy.filter(({ kind }) => kind !== "data");
-    catalog.trimmedData = changes.reduceRight((last, change) => last - Number(change.seq === last), seq);
-    [catalog.era, catalog.lineage] = [Math.max(catalog.era, era!), lineageAfter(ORIGINAL, policy)];
-    if (follow) await catalog.readOn();
+    if (isApp) await catalog.readFromFloor();
+    else catalog.add(ns);
     return catalog;
+  }
+
+  /** Reads all that is kept, at first and once a trim has passed the read. It keeps the listings that it has had. */
+  async readFromFloor(): Promise<void> {
+    const [{ client, ns }, { key, timeoutMs, follow }] = [this, this.options];
+    const reader = (this.reader = await client.read(ns, { key, timeoutMs, from: "earliest" }));
+    const { seq, era } = parseCursor(reader.cursor(), "the cursor").get(ns)!;
+    const policy = seq > 0 ? await client.policy(ns, { key, timeoutMs }).catch(closing(reader)) : [];
+    const changes = policy.filter(({ kind }) => kind !== "data");
+    const trimmedData = changes.reduceRight((last, change) => last - Number(change.seq === last), seq);
+    if (this.seq === 0 || trimmedData > this.seq) [this.trimmed, this.trimmedData] = [seq, trimmedData];
+    [this.seq, this.hasGaps, this.failure] = [seq, seq > 0 || era! > 0, undefined];
+    [this.era, this.lineage] = [Math.max(this.era, era!), lineageAfter(ORIGINAL, policy)];
+    this.listers.owners.skipTo(seq, policy);
+    for await (const entries of reader.batches()) this.take(entries);
+    if (follow) await this.readOn();
   }
 
   /** Goes on in the background: to the present head, or as a follow. */
   async readOn(): Promise<void> {
     if (!this.reader) return;
     this.reader.close();
-    const reader = await this.client.read(this.ns, { ...this.options, resume: this.reader.cursor() });
+    const reader = await this.client
+      .read(this.ns, { ...this.options, resume: this.reader.cursor() })
+      .catch((error: unknown) => {
+        if (!isError(error, "trimmed")) throw error;
+        this.failure = error;
+      });
+    if (!reader) return this.heard();
     if (this.isClosed) return reader.close();
     [this.reader, this.isOpen] = [reader, true];
     void this.listen(reader);

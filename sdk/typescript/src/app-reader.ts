@@ -6,7 +6,7 @@
 
 import pLimit from "p-limit";
 import type { Catalog } from "./app-catalog.js";
-import { bearsOnClose, type Close, survey } from "./app-close.js";
+import { bearsOnClose, type Close, stampIn, survey } from "./app-close.js";
 import { closedId, isTold, leewayIn, markId, memberId, memberNote } from "./app-notes.js";
 import { isWork, type Piece, placesOf } from "./app-pieces.js";
 import {
@@ -18,9 +18,11 @@ import {
   lookAtEach,
   LOOKS_IN_FLIGHT,
   type Looks,
+  markAt,
   NO_ANSWER,
   type Resumed,
 } from "./app-starts.js";
+import type { Stamp } from "./closing-bounds.js";
 import { Feed, type Place, printPlace } from "./feed.js";
 import type { Entry } from "./format/page.js";
 import type { DeadLetters } from "./group/letters.js";
@@ -82,6 +84,7 @@ interface Part {
   tries?: number | undefined;
   /** It is absent unless a close is yet to be told. */
   close?: Close | undefined;
+  lastData?: Stamp | undefined;
   closeTimer?: ReturnType<typeof setTimeout>;
 }
 
@@ -185,6 +188,8 @@ export class AppReader implements AsyncIterable<AppBatch> {
     catalog.listers.recall(places);
     const mark = places.get(this.markId);
     const hasRun = !!mark || [...places.keys()].some((ns) => catalog.lists(ns));
+    // Saved places replace a time, as they do any other start.
+    if (hasRun) plan.since = undefined;
     const [members, leeways] = [new Set<string>(), new Map<string, Leeway>()];
     for (const [ns, place] of places) {
       const note = places.get(memberId(catalog.ns, ns));
@@ -273,7 +278,8 @@ export class AppReader implements AsyncIterable<AppBatch> {
   /** @internal All that has come. Backlogs go first in the second half, so that none starves. */
   takePieces(): Piece[] {
     if (this.isClosed) return [];
-    if ((this.failure ??= this.catalog.failure)) throw this.failure;
+    const failure = this.failure ?? this.catalog.failure;
+    if (failure) throw failure;
     this.meetListed();
     const [pieces, moved] = [[] as Piece[], new Set<string>()];
     const add = (piece: Piece) => {
@@ -301,9 +307,13 @@ export class AppReader implements AsyncIterable<AppBatch> {
           const floor = batch.entries[0]!.seq;
           if (part.seeksFloor && part.leeway && floor - 1 > part.leeway.older)
             throw new ReadError("trimmed", ns, { floor });
+          // A first read's time may not have come yet, and its places do not say so.
+          const { since } = this.plan;
+          if (since) batch.entries = batch.entries.filter(({ time }) => time >= since);
           add({ ns, ...batch, before, after: feed.place, tries: part.tries });
-          bytes += batch.page.bytes;
+          if (batch.entries.length > 0) bytes += batch.page.bytes;
           [part.leeway, part.tries] = [undefined, undefined];
+          if (part.close) part.lastData = stampIn(batch.entries, batch.page.era) ?? part.lastData;
           if (part.close?.kind === "found") this.awaitClose(ns, part);
           else if (part.close && batch.entries.some(bearsOnClose))
             this.awaitClose(ns, Object.assign(part, { close: { kind: "open", dueAt: 0 } }));
@@ -366,6 +376,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     if (part) this.stop(part);
     this.parts.delete(ns);
     this.ready.delete(ns);
+    if (this.closesSince !== undefined) this.ready.delete(closedId(ns));
   }
 
   /** Where a namespace is once the consumer has had the pieces that are ready. */
@@ -433,7 +444,12 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private awaitClose(ns: string, part: Part): void {
     const [{ close }, place] = [part, this.placeOf(ns)];
     clearTimeout(part.closeTimer);
-    if (close?.kind === "found" && close.last <= place.seq) {
+    if (close?.kind === "older") {
+      part.close = undefined;
+      // With the number 0, the note holds at every place of that era.
+      const note = markAt(0, place.era);
+      this.makeReady({ ns: closedId(ns), entries: [], before: note, after: note });
+    } else if (close?.kind === "found" && close.last <= place.seq) {
       part.close = undefined;
       const notice = { kind: "closed", ns, seq: place.seq, time: close.time } as const;
       this.makeReady({ ns, entries: [], notice, before: place, after: place, tellsClose: true });
@@ -446,7 +462,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private async survey(ns: string, part: Part): Promise<void> {
     const asked = (part.close = { kind: "open", dueAt: Infinity } as Close);
     try {
-      const close = await this.surveyInTurn(() => survey(this.looks, ns, this.closesSince!));
+      const close = await this.surveyInTurn(() => survey(this.looks, ns, this.closesSince!, part));
       if (part.close === asked) part.close = close;
       if (this.running.has(part)) this.awaitClose(ns, part);
     } catch (error) {
@@ -501,7 +517,6 @@ export class AppReader implements AsyncIterable<AppBatch> {
         to: Infinity,
         follow,
         givesWay: true,
-        since: plan.since,
         wait: false,
         timeoutMs: looks.timeoutMs,
       };

@@ -24,27 +24,56 @@ export interface ClosingState {
 
 const dataAt = (time: number) => ({ kind: "data", time, settings: {} }) as const;
 
+export function setsClosing(entry: Entry): boolean {
+  if (entry.kind === "data") return false;
+  const { closeAt, closeBy, extendMs } = entry.settings;
+  return [closeAt, closeBy, extendMs].some((set) => set !== undefined);
+}
+
+/** What is known of a data entry's time. It outlasts the entry. */
+export interface Stamp {
+  seq: number;
+  /** That in which it was read. */
+  era: number;
+  /** The entry is stamped no later than this. */
+  time: number;
+  isExact: boolean;
+}
+
 /** The earliest and the latest close that the entries seen so far allow. */
 export class Bounds {
   /** The last data entry, if its time counts and is not known. */
   unread: number | undefined;
+  /** The last data as of the first head, if its time counts. */
+  lastData: Stamp | undefined;
   /** A time that the log has reached with no later entry. */
   now = 0;
   private readonly earliest = new Closing();
   private readonly latest = new Closing();
   private readonly settings: Settings = {};
   private lastSeq = 0;
+  /** The latest time that `unread` may have. */
+  private dataBy = 0;
   private resumed = 0;
   private isDeleted = false;
+  /** The time of the last entry that set any of the closing times. */
+  private setAt = 0;
 
   /** From all the policy entries up to a head. `era` is the one that the namespace's committee is in now. */
   constructor(
     policy: Entry[],
     private readonly head: Head,
     public era: number,
+    known?: Stamp,
   ) {
     for (const entry of policy) this.see(entry);
     this.skipTo(head.size, head.time);
+    const seq = this.unread;
+    if (seq === undefined) return;
+    const isKnown = known?.seq === seq && known.era === era;
+    this.lastData = isKnown ? known : { seq, era, time: head.time, isExact: false };
+    if (isKnown && known.isExact) this.learn(known.time, era);
+    else if (isKnown) this.lower(known.time);
   }
 
   /** Takes in a later entry. Any that come between must be data. One that was seen before is passed over. */
@@ -60,6 +89,7 @@ export class Bounds {
     }
     this.resumed = Math.max(this.resumed, resumedEra(entry));
     this.isDeleted ||= entry.kind === "delete";
+    if (setsClosing(entry)) this.setAt = entry.time;
     Object.assign(this.settings, entry.settings);
   }
 
@@ -73,6 +103,7 @@ export class Bounds {
   learn(time: number, era: number): void {
     if (era === this.era) {
       for (const closing of [this.earliest, this.latest]) closing.see(dataAt(time));
+      this.lastData &&= { ...this.lastData, time, isExact: true };
       this.unread = undefined;
     }
     this.era = era;
@@ -82,13 +113,9 @@ export class Bounds {
   learnDropped(later: Head, era: number): void {
     const { maxAgeMs, maxBytes } = this.settings;
     const isUnchanged = era === this.era && later.policyHash === this.head.policyHash;
-    if (
-      typeof maxAgeMs === "number" &&
-      typeof maxBytes !== "number" &&
-      isUnchanged &&
-      this.unread === this.lastSeq
-    )
-      this.latest.see(dataAt(Math.min(this.now, later.time - Math.max(0, maxAgeMs - RETENTION_LEAD_MS))));
+    // A limit on size keeps at least that much, and so the last entry.
+    if (typeof maxAgeMs === "number" && maxBytes !== 0 && isUnchanged && this.unread === this.lastSeq)
+      this.lower(Math.min(this.now, later.time - Math.max(0, maxAgeMs - RETENTION_LEAD_MS)));
     this.seeHead(later, era);
   }
 
@@ -102,16 +129,26 @@ export class Bounds {
     };
   }
 
+  /** Whether it had surely closed at `time`. An entry may set a closing time that is past, and so close it only then. */
+  hadClosed(time: number): boolean {
+    return this.setAt <= time && (this.latest.closesAt ?? Infinity) <= time;
+  }
+
   /** How long after `time` it is surely closed, if no entry comes. */
   leftMs(time: number): number {
     return Math.max(0, (this.latest.closesAt ?? Infinity) - time);
+  }
+
+  /** Takes in that `unread` is stamped no later than `time`. */
+  private lower(time: number): void {
+    if (time < this.dataBy) this.latest.see(dataAt((this.dataBy = time)));
   }
 
   /** Any entries up to `lastSeq` are data, and none is stamped after `time`. */
   private skipTo(lastSeq: number, time: number): void {
     if (lastSeq > this.lastSeq) {
       this.earliest.see(dataAt(this.now));
-      this.latest.see(dataAt(time));
+      this.latest.see(dataAt((this.dataBy = time)));
       [this.unread, this.lastSeq] = [this.latest.heedsData ? lastSeq : undefined, lastSeq];
     }
     this.now = Math.max(this.now, time);

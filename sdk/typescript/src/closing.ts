@@ -1,7 +1,7 @@
 /** Watching a namespace's closing time, and its close. */
 
 import { settledBy } from "./clock.js";
-import { Bounds, type ClosingState } from "./closing-bounds.js";
+import { Bounds, type ClosingState, type Stamp } from "./closing-bounds.js";
 import type { Span } from "./feed.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
@@ -49,12 +49,12 @@ class Watch {
     private aheadMs: number,
   ) {}
 
-  static async survey(target: Target): Promise<Watch> {
+  static async survey(target: Target, known?: Stamp): Promise<Watch> {
     const { session, ns, access, timeoutMs } = target;
     const policy = await fetchPolicy(session.queries, ns, access, timeoutMs);
     const { head, era, size } = policy;
     if (size === 0) throw new ReadError("no_namespace", ns);
-    const [bounds, aheadMs] = [new Bounds(policy.entries, head, era), head.time - performance.now()];
+    const [bounds, aheadMs] = [new Bounds(policy.entries, head, era, known), head.time - performance.now()];
     if (bounds.unread !== undefined) {
       const page = await ask(target, bounds.unread, 1).catch((error: unknown) => {
         if (!hasCode(error, "trimmed", "deleted")) throw error;
@@ -112,7 +112,8 @@ class Watch {
   }
 }
 
-export const closingBounds = async (target: Target): Promise<Bounds> => (await Watch.survey(target)).bounds;
+export const closingBounds = async (target: Target, known?: Stamp): Promise<Bounds> =>
+  (await Watch.survey(target, known)).bounds;
 
 export async function* watchClosing(target: Target): AsyncGenerator<ClosingState, void> {
   let watch = await Watch.survey(target);

@@ -26,7 +26,7 @@ pub(crate) struct Catalog {
     notes: Vec<(NsId, Seq)>,
     /// The last entry read.
     seq: Seq,
-    /// The last entry that was trimmed before the first read.
+    /// The last entry that was trimmed before it was read.
     trimmed: Seq,
     /// The last of those that was data, and so may have been a listing.
     trimmed_data: Seq,
@@ -35,7 +35,7 @@ pub(crate) struct Catalog {
     eras: Eras,
     /// Whether a trim or a recovery may have taken listings.
     has_gaps: bool,
-    /// That of the first head.
+    /// That of the head at which it began to read.
     pub time: Time,
 }
 
@@ -44,17 +44,6 @@ impl Catalog {
     pub async fn open(client: &Client, read: &Read, is_app: bool) -> Result<Self, ReadError> {
         let Read { ns, ref access, follow, wait, .. } = *read;
         let read = Read { access: access.clone(), follow, wait, from: Start::Earliest, ..Read::new(ns) };
-        let first =
-            if is_app { read.clone() } else { Read { follow: false, from: Start::Next, ..read.clone() } };
-        let mut reader = client.read(first).await?;
-        let (seq, head) = (reader.cursor().seq, reader.head().clone());
-        let policy = match is_app && seq > 0 {
-            true => client.policy(ns, access.clone()).await?.entries,
-            false => Vec::new(),
-        };
-        let changes = policy.iter().filter(|entry| !matches!(entry.write.body.action, Action::Data { .. }));
-        let trimmed_data = changes.rfold(seq, |last, change| last - Seq::from(change.seq == last));
-        let era = head.certificate.statement.era();
         let listed = if is_app { Vec::new() } else { vec![ns] };
         let mut catalog = Self {
             read,
@@ -62,27 +51,52 @@ impl Catalog {
             reader: None,
             is_listed: listed.iter().copied().collect(),
             listed,
-            listers: Listers::new(ns, CatalogOwners::at(seq, &policy)).into(),
+            listers: Listers::new(ns).into(),
             notes: Vec::new(),
-            seq,
-            trimmed: seq,
-            trimmed_data,
-            era,
-            eras: Eras::of(&policy),
-            has_gaps: is_app && (seq > 0 || era > 0),
-            time: head.item.time,
+            seq: 0,
+            trimmed: 0,
+            trimmed_data: 0,
+            era: 0,
+            eras: Eras::default(),
+            has_gaps: false,
+            time: Time(0),
         };
-        while catalog.seq < head.item.size {
-            catalog.take(&reader.next_batch().await.unwrap_or(Err(ReadError::Stopped))?.entries);
+        catalog.read_from_floor(client).await.map(|()| catalog)
+    }
+
+    /// Reads all that is kept, at first and once a trim has passed the read. It keeps the listings that it has had.
+    pub async fn read_from_floor(&mut self, client: &Client) -> Result<(), ReadError> {
+        let (is_app, read) = (self.is_app, self.read.clone().start(Start::Earliest));
+        let first = if is_app { read } else { Read { follow: false, from: Start::Next, ..read } };
+        let mut reader = client.read(first).await?;
+        let (seq, head) = (reader.cursor().seq, reader.head().clone());
+        let policy = match is_app && seq > 0 {
+            true => client.policy(self.read.ns, self.read.access.clone()).await?.entries,
+            false => Vec::new(),
+        };
+        let changes = policy.iter().filter(|entry| !matches!(entry.write.body.action, Action::Data { .. }));
+        let trimmed_data = changes.rfold(seq, |last, change| last - Seq::from(change.seq == last));
+        if self.seq == 0 || trimmed_data > self.seq {
+            (self.trimmed, self.trimmed_data) = (seq, trimmed_data);
         }
-        Ok(Self { reader: is_app.then_some(reader), ..catalog })
+        (self.seq, self.era, self.eras) = (seq, head.certificate.statement.era(), Eras::of(&policy));
+        (self.has_gaps, self.time) = (is_app && (seq > 0 || self.era > 0), head.item.time);
+        self.listers.skip_to(CatalogOwners::at(seq, &policy));
+        while self.seq < head.item.size {
+            self.take(&reader.next_batch().await.unwrap_or(Err(ReadError::Stopped))?.entries);
+        }
+        self.reader = is_app.then_some(reader);
+        Ok(())
     }
 
     /// Goes on to the present head. A follow needs no reminder.
     pub async fn read_on(&mut self, client: &Client) -> Result<(), ReadError> {
         if self.is_app && !self.read.follow {
             self.close();
-            self.reader = Some(client.read(self.read.clone()).await?);
+            match client.read(self.read.clone()).await {
+                Err(ReadError::Trimmed { .. }) => self.read_from_floor(client).await?,
+                reader => self.reader = Some(reader?),
+            }
         }
         Ok(())
     }

@@ -18,8 +18,13 @@ pub(crate) struct Listers {
 }
 
 impl Listers {
-    pub fn new(catalog: NsId, owners: CatalogOwners) -> Self {
-        Self { catalog, known: Mutex::new((owners, BTreeSet::new())) }
+    pub fn new(catalog: NsId) -> Self {
+        Self { catalog, known: Mutex::default() }
+    }
+
+    /// The catalog's next entry is the first after a trim.
+    pub fn skip_to(&self, owners: CatalogOwners) {
+        self.known().0 = owners;
     }
 
     fn known(&self) -> MutexGuard<'_, (CatalogOwners, BTreeSet<NsId>)> {

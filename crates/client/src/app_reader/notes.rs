@@ -59,6 +59,11 @@ pub(super) fn closed(place: Cursor) -> Cursor {
     Cursor { era: place.era, ..Cursor::mark(closed_id(place.ns), place.seq) }
 }
 
+/// For a close that is older than the group. It holds at every place of that era.
+pub(super) fn closed_earlier(place: Cursor) -> Cursor {
+    closed(Cursor { seq: 0, ..place })
+}
+
 /// A recovery, or a seek to an earlier place, has the close told again.
 pub(super) fn is_told(note: &Cursor, place: &Cursor) -> bool {
     note.is_mark() && note.seq <= place.seq && note.era >= place.era

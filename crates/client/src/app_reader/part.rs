@@ -3,6 +3,7 @@
 use super::close::Close;
 use super::letters::DeadLetters;
 use super::listers::Listers;
+use super::notes;
 use super::piece::{Notice, Piece};
 use super::starts::{Leeway, Resumed};
 use crate::{client::Client, reader::Reader};
@@ -188,7 +189,9 @@ impl Part {
     /// Each step comes with whether there is a backlog after it. There is none if only that has changed.
     pub async fn step(mut self: Box<Self>) -> Option<((Option<Step>, bool), Box<Self>)> {
         let step = self.next_step().await?;
-        if let Some(Ok(piece)) = &step {
+        if let Some(Ok(piece)) = &step
+            && piece.ns() == self.ns()
+        {
             (self.place, self.leeway) = (piece.after, Leeway::Older(0));
             self.is_over |= piece.after.is_mark();
             if piece.tells_close {
@@ -319,7 +322,11 @@ impl Part {
                     return Ok(piece);
                 }
             }
-            if let Close::Found { last, time } = self.close
+            if let Close::Older = self.close {
+                let note = notes::closed_earlier(self.place);
+                self.close = Close::Done;
+                return Ok(Some(Piece::between(note, note).into()));
+            } else if let Close::Found { last, time } = self.close
                 && last <= self.place.seq
             {
                 let notice = Notice::closed(self.place.ns, self.place.seq, time);
@@ -343,7 +350,7 @@ impl Part {
             match self.close {
                 // The last entries came after the read had begun.
                 Close::Found { .. } => self.reader = None,
-                Close::Open(Some(due)) if due <= Instant::now() => {
+                Close::Open(Some(due), _) if due <= Instant::now() => {
                     self.close = Box::pin(self.survey()).await?
                 }
                 _ => return Ok(None),
@@ -354,14 +361,14 @@ impl Part {
     fn poll_piece(&mut self, cx: &mut Context) -> Poll<Result<Option<Box<Piece>>, ReadError>> {
         let reader = self.reader.as_mut().expect("it has begun");
         let Some(batch) = ready!(reader.poll_batch(cx)).transpose()? else { return Poll::Ready(Ok(None)) };
-        self.close.see(&batch.entries);
+        self.close.see(&batch);
         let piece = Piece::of_batch(self.place, batch, reader.cursor());
         Poll::Ready(Ok(Some(Piece { tries: std::mem::take(&mut self.tries), ..piece }.into())))
     }
 
     async fn survey(&self) -> Result<Close, ReadError> {
         let (Shared { client, rules, .. }, read) = (&*self.shared, self.read());
-        self.shared.in_turn(|| Close::survey(client, &read, rules.closes.unwrap_or_default())).await
+        self.shared.in_turn(|| self.close.survey(client, &read, rules.closes.unwrap_or_default())).await
     }
 
     /// Whether a read that ends would give nothing. A head that anybody may ask for shows that, with no token to sign
@@ -372,7 +379,7 @@ impl Part {
         if !(ends
             && root.is_some()
             && era >= self.resumed.era
-            && matches!(self.close, Close::Done | Close::Open(None)))
+            && matches!(self.close, Close::Done | Close::Open(None, _)))
         {
             return Ok(false);
         }

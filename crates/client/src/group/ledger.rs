@@ -225,7 +225,9 @@ impl Ledger {
             None => Cursor::bare(copy.ns, 0, 0),
         };
         let copies = self.places().filter(|copy| !catalog.is_note(copy));
-        let mut places = Places::from_iter(copies.map(start));
+        // The note of a close that is older than the group may come in no batch, so the caller may lack it.
+        let older = self.places().filter(|copy| catalog.is_note(copy) && copy.seq == 0);
+        let mut places = Places::from_iter(copies.map(start).chain(older));
         for place in own {
             let place = match self.place(place.ns) {
                 Some(mark) if catalog.is_mark(&mark) => catalog.moved_by_hand(mark, Some(&place)),

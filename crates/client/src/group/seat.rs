@@ -187,19 +187,32 @@ impl Seat {
                     self.give(Turn::Entries(AppBatch { claim: self.serving.map(|(claim, _)| claim), ..batch }));
                 }
             }
-            given = self.reader.next_pieces(), if may_give => match given.transpose()? {
-                Some(Ok(pieces)) => self.sieve.push(pieces),
+            given = self.reader.next_pieces(), if may_give => match given.transpose() {
+                Err(ReadError::Trimmed { .. }) => self.pass_catalogs_trim().await?,
+                Err(error) => return Err(error.into()),
+                Ok(Some(Ok(pieces))) => self.sieve.push(pieces),
                 // With no others to go on with, that is the worker's end.
-                Some(Err((_, error))) if !(self.group.is_app || self.group.follow && can_pass(&error)) => {
+                Ok(Some(Err((_, error)))) if !(self.group.is_app || self.group.follow && can_pass(&error)) => {
                     return Err(error.into());
                 }
-                Some(Err((ns, error))) => self.give(Turn::Failed(ns, error)),
-                None => {
+                Ok(Some(Err((ns, error)))) => self.give(Turn::Failed(ns, error)),
+                Ok(None) => {
                     self.serving = self.serving.map(|(claim, _)| (claim, Stage::Done));
                     self.renew_at = Instant::now();
                 }
             },
         }
+        Ok(())
+    }
+
+    /// Goes on as a worker that starts after that trim does, once the group has the listings that came before it.
+    async fn pass_catalogs_trim(&mut self) -> Result<(), GroupError> {
+        self.save().await?;
+        let mut tries = self.tries();
+        while let Err(error) = self.reader.catalog.read_from_floor(&self.client).await {
+            self.pause(&mut tries, error.into()).await?;
+        }
+        self.serving = self.serving.map(|(claim, _)| (claim, Stage::Claimed));
         Ok(())
     }
 

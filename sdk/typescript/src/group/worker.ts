@@ -142,6 +142,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       else if (serving && performance.now() >= this.renewAt) await this.save();
       else if (!this.options.follow && ledger.doneAt.every((at) => at >= this.joined)) break;
       else if (!member || isOutdated || String(member.shares) !== String(due)) await this.claim(due);
+      else if (isError(this.reader.catalog.failure, "trimmed")) await this.passCatalogsTrim();
       else if (!serving) await this.takeUp({ fence: member.fence, shares: due });
       else {
         const batch = this.take(serving.claim);
@@ -153,6 +154,14 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       }
     }
     return undefined;
+  }
+
+  /** Goes on as a worker that starts after that trim does, once the group has the listings that came before it. */
+  private async passCatalogsTrim(): Promise<void> {
+    const [{ serving }, member] = [this, this.log.ledger.workers.get(this.worker)];
+    if (serving && serving.claim.fence === member?.fence) await this.save();
+    await persist(this.options, () => this.reader.catalog.readFromFloor());
+    this.serving = undefined;
   }
 
   private async claim(shares: number[]): Promise<void> {
@@ -180,6 +189,8 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     if (this.options.closes) this.reader.closesSince = copies.get(beganId())?.seq ?? 0;
     const places = given || copies;
     for (const [ns, copy] of copies) {
+      // The note of a close that is older than the group may come in no batch, so the caller may lack it.
+      if (catalog.isNote(ns, copy) && copy.seq === 0 && !places.has(ns)) places.set(ns, copy);
       if (catalog.isNote(ns, copy)) continue;
       const place = places.get(ns);
       // A caller's own places are only those that batches have moved, so the starts and the mark are the group's.
