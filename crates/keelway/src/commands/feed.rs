@@ -53,8 +53,8 @@ impl<'a> Line<'a> {
     pub fn with_cuts(batch: &AppBatch, with_ns: bool) -> (Vec<u8>, Vec<usize>) {
         let (mut lines, mut cuts) = (Vec::new(), Vec::new());
         let tell = |lines: &mut Vec<u8>, cuts: &mut Vec<usize>, kind: &str| {
-            for notice in for_sinks(batch).filter(|notice| notice.kind() == kind) {
-                print::json_line(&mut *lines, notice).expect("a notice is JSON");
+            for line in NoticeLine::each(batch).filter(|line| line.notice.kind() == kind) {
+                print::json_line(&mut *lines, &line).expect("a notice is JSON");
                 cuts.push(lines.len());
             }
         };
@@ -65,6 +65,23 @@ impl<'a> Line<'a> {
         }
         tell(&mut lines, &mut cuts, "closed");
         (lines, cuts)
+    }
+}
+
+/// A notice as a sink gets it. A recovery gives numbers again, so it names the era in which it was told, unless that is 0.
+#[derive(serde::Serialize)]
+pub struct NoticeLine<'a> {
+    #[serde(flatten)]
+    pub notice: &'a Notice,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub era: Option<Era>,
+}
+
+impl<'a> NoticeLine<'a> {
+    pub fn each(batch: &'a AppBatch) -> impl Iterator<Item = Self> {
+        let recovered = batch.cursors.iter().filter(|cursor| cursor.era > 0);
+        let eras = HashMap::<NsId, Era>::from_iter(recovered.map(|cursor| (cursor.ns, cursor.era)));
+        for_sinks(batch).map(move |notice| Self { notice, era: eras.get(&notice.ns()).copied() })
     }
 }
 

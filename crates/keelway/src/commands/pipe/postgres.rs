@@ -5,9 +5,9 @@
 //! prepared under a name, which behind a pooler could be another pipe's.
 
 use super::{Rejection, hosts};
-use crate::{commands::feed::for_sinks, exit::Exit};
+use crate::{commands::feed::NoticeLine, exit::Exit};
 use anyhow::{Context as _, Result, anyhow, ensure};
-use keelway_client::{AppBatch, Claim, Cursor, Notice};
+use keelway_client::{AppBatch, Claim, Cursor};
 use keelway_format::{Entry, NsId};
 use std::{cell::Cell, collections::HashMap, error::Error as _, io, time::Duration};
 use tokio::{task::JoinSet, time::Instant};
@@ -24,7 +24,13 @@ const ENTRIES: &str = r#"
 
 const NOTICES: &str = r#"
     grp text collate "C", ns text collate "C", kind text, seq bigint, first bigint, time timestamptz,
-    primary key (grp, ns, kind, seq)"#;
+    era integer not null default 0, primary key (grp, ns, kind, seq, era)"#;
+
+const LACKS_ERA: &str = "select not exists (select from pg_attribute where attrelid = to_regclass('keelway_notices') and attname = 'era')";
+
+/// For a table of 0.6.0, which is left as it is until a recovered namespace has a notice.
+const ADD_ERA: &str = "alter table keelway_notices add column if not exists era integer not null default 0, \
+    drop constraint if exists keelway_notices_pkey, add primary key (grp, ns, kind, seq, era)";
 
 const RAISE_FENCES: &str = "
     insert into keelway_fences select $1, unnest($2), $3
@@ -48,9 +54,9 @@ const ROWS: &str = "
 /// For a table in which another group has booked some of the entries. Only an equal row is a repeat, since a recovery
 /// gives numbers again, so the second insert fails on any other. The order keeps two groups from a deadlock.
 const BOOK_LACKING: &str = "
-    , lacking as (
+    , booked as (
         insert into ENTRIES (ns, seq, time, kind, signer, data, bytes)
-        select given.* from given, held where is_whole order by ns, seq on conflict (ns, seq) do nothing
+        select given.* from given, may_book where is_whole order by ns, seq on conflict (ns, seq) do nothing returning 1
     ), differing as (
         insert into ENTRIES (ns, seq, time, kind, signer, data, bytes)
         select given.* from held, given join ENTRIES stored using (ns, seq)
@@ -61,7 +67,8 @@ const BOOK_LACKING: &str = "
 /// `ENTRIES` stands for the table's name.
 const BOOK: &str = "
     , booked as (
-        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes) select given.* from given, held where is_whole
+        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes) select given.* from given, may_book where is_whole
+        returning 1
     )";
 
 const MOVE: &str = "
@@ -70,14 +77,34 @@ const MOVE: &str = "
         on conflict (grp, ns) do update set cursor = excluded.cursor
     )";
 
-/// A close is told again after a recovery or a seek.
-const TELL: &str = "
-    , told as (
-        insert into keelway_notices (grp, ns, kind, seq, first, time)
-        select $1, ns, kind, seq, first, to_timestamp(0) + time * interval '1 ms'
-        from held, jsonb_to_recordset($14::jsonb) as notice (ns text, kind text, seq bigint, first bigint, time bigint)
-        where is_whole on conflict do nothing
-    )";
+/// The parts of a statement run in no set order, and their triggers fire in the order in which they ran. So each of
+/// these counts the rows of the one before: what was missed, the entries, and the closes. A seek tells a close again.
+fn in_order(book: &str, notices: &[NoticeLine]) -> String {
+    let after =
+        |part: &str| format!("select is_whole and (select count(*) from {part}) >= 0 as is_whole from held");
+    let (column, era) = if notices.iter().any(|line| line.era.is_some()) {
+        (", era", ", coalesce(era, 0)")
+    } else {
+        ("", "")
+    };
+    let tell = |kind: &str, gate: &str| {
+        notices.iter().any(|line| line.notice.kind() == kind).then(|| {
+            format!(
+                ", {kind} as (
+                    insert into keelway_notices (grp, ns, kind, seq, first, time{column})
+                    select $1, ns, kind, seq, first, to_timestamp(0) + time * interval '1 ms'{era}
+                    from ({gate}) gate, jsonb_to_recordset($14::jsonb)
+                        as notice (ns text, kind text, seq bigint, first bigint, time bigint, era integer)
+                    where is_whole and kind = '{kind}' on conflict do nothing returning 1
+                )"
+            )
+        })
+    };
+    let (held, closed) = ("select is_whole from held", tell("closed", &after("booked")).unwrap_or_default());
+    let (missed, gate) =
+        tell("missed", held).map_or((String::new(), held.into()), |part| (part, after("missed")));
+    format!("{missed}, may_book as ({gate}){book}{closed}")
+}
 
 /// It is null if the server does not track its statements.
 const AT_WORK: &str = "
@@ -343,15 +370,19 @@ impl Session<'_> {
             (&others, Type::BYTEA_ARRAY),
             (&Vec::from_iter(cursors.iter().map(Cursor::to_string)), Type::TEXT_ARRAY),
         ];
-        let notices: Vec<&Notice> = for_sinks(batch).collect();
+        let notices = Vec::from_iter(NoticeLine::each(batch));
+        if notices.iter().any(|line| line.era.is_some()) && self.is(LACKS_ERA, &[]).await? {
+            let added = self.database.answer(self.client.batch_execute(ADD_ERA)).await;
+            added
+                .with_context(|| format!("a notice needs its era: have the table's owner run `{ADD_ERA}`"))?;
+        }
         let told = serde_json::to_string(&notices)?;
-        let (tell, told): (_, Values) =
-            if notices.is_empty() { ("", &[]) } else { (TELL, &[(&told, Type::TEXT)]) };
+        let told: Values = if notices.is_empty() { &[] } else { &[(&told, Type::TEXT)] };
         let values = &[values, told].concat();
         loop {
             let book =
                 if self.shares_table { BOOK_LACKING } else { BOOK }.replace("ENTRIES", &self.database.table);
-            let work = format!("{ROWS}{book}{MOVE}{tell}");
+            let work = format!("{ROWS}{}{MOVE}", in_order(&book, &notices));
             let Err(error) =
                 self.if_held(claim.expect("it is a worker's batch"), cursors, &work, values).await
             else {
