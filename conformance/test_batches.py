@@ -11,12 +11,13 @@ import pytest
 from websockets.sync.client import connect as dial
 
 from gateways import Liar
-from rig import ADAPTERS, ALICE, BINARY, BOB, Client, Connect, Json, Network, fate, numbered
+from rig import ADAPTERS, ALICE, BINARY, BOB, OWNER, Client, Connect, Json, Key, Network, fate, numbered
 from test_trouble import letters, work
 
 MIB = 1 << 20
 # As docs/formats.md numbers them.
 WRITE, VERDICTS, DECLINED, NO_BATCHES = b"\0", b"\2", b"\3", b"\1\x13"
+GATHERED = (0x6761746865726564).to_bytes(8, "little")
 
 
 def with_batches(client: Client) -> str:
@@ -32,13 +33,16 @@ def write_lines(network: Network, ns: str, lines: list[bytes], *flags: str) -> t
     return done.returncode, [json.loads(line) for line in done.stdout.splitlines()]
 
 
-def gathering(client: Client, ns: str) -> int:
+def gathering(network: Network, client: Client, ns: str, key: Key = OWNER) -> int:
     """Writes until the client's writer has heard that it may gather, and returns how many that took."""
+    before, export = network.cli("ns", "show", ns)[0]["last_seq"], network.home / "gathering.export"
     for count in range(100, 5000, 100):
-        client.call("append", ns, data=numbered(count - 100, count))
+        client.call("append", ns, key, data=numbered(count - 100, count))
         # It comes back once the log has them.
-        assert client.call("open", ns, start=count + 2, follow=True) == {}
-        if "batch" in client.take(ns, 1)["entries"][0]:
+        assert client.call("open", ns, start=before + count, follow=True) == {}
+        client.take(ns, 1)
+        network.cli("export", ns, "--from", str(before + count), "--out", str(export), "--replace")
+        if GATHERED in export.read_bytes():
             return count
     raise AssertionError("the writer never gathered")
 
@@ -142,7 +146,7 @@ def test_two_services_never_keep_part_of_a_command(network: Network, connect: Co
 def test_a_writer_gathers_and_goes_on_when_batches_are_turned_off(network: Network, connect: Connect) -> None:
     client = connect()
     ns = with_batches(client)
-    count = gathering(client, ns)
+    count = gathering(network, client, ns)
     client.call("append", ns, data=numbered(count, 10_000))
     off = network.cli("ns", "set", ns, "--batches=false")[0]["seq"]
     client.call("append", ns, data=numbered(10_000, 13_000))
@@ -157,7 +161,7 @@ def test_a_gathering_writer_stops_at_its_first_failure(
     client = connect()
     ns = client.create()
     client.call("set", ns, settings={"batches": True, "max_payload": 99})
-    count = gathering(client, ns) + 1500
+    count = gathering(network, client, ns) + 1500
     client.call("append", ns, data=[*numbered(count - 1500, count), b"x" * large, *numbered(0, 1500)])
     assert client.flush() == [*range(3, count + 3), *[None] * 1501]
     assert network.payloads(ns) == numbered(0, count)
@@ -181,7 +185,7 @@ def test_a_batch_that_lands_though_it_was_turned_away_is_not_written_again(
 
     client = connect([Liar(network.urls[0], answer=answer).url])
     ns = with_batches(client)
-    count = gathering(client, ns)
+    count = gathering(network, client, ns)
     client.call("append", ns, data=numbered(8999, 9003) + numbered(9000, 9002) * 400)
     assert client.flush() == list(range(3, count + 807))
     assert lies
@@ -191,7 +195,7 @@ def test_a_batch_that_lands_though_it_was_turned_away_is_not_written_again(
 def test_a_gathered_write_is_retried_by_its_printed_id(network: Network, connect: Connect) -> None:
     client = connect()
     ns = with_batches(client)
-    count = gathering(client, ns)
+    count = gathering(network, client, ns)
     client.call("append", ns, data=numbered(count, count + 2000))
     ids, lines = client.send(op="flush")["ids"], numbered(0, count + 2000)
     at = max(at for at, id in enumerate(ids) if id.endswith("+1"))
@@ -236,6 +240,28 @@ def test_a_worker_that_rejects_an_entry_gets_none_of_its_batch(network: Network,
     assert [letter["seq"] for letter in letters(network, dead)] == [last + 3, last + 4, last + 5]
 
 
+def test_a_seek_does_not_divide_a_batch(network: Network, connect: Connect) -> None:
+    client = connect()
+    app = client.create("app")
+    ns = client.call("in_app", app, what="create", name="orders")["ns"]
+    client.call("set", ns, settings={"batches": True})
+    first = int(client.call("batch", ns, data=[b"debit", b"credit", b"fee"])["seq"])
+
+    def seek(seq: int) -> Json:
+        return client.call("seek", app, group="g", places=[f"{ns}:{seq}"])
+
+    assert [seek(first + n) for n in range(-1, 3)] == [{}, {"error": "refused"}, {"error": "refused"}, {}]
+    network.cli("ns", "trim", ns, "--below", str(first + 1))
+    assert [seek(first + 1), seek(first)] == [{"error": "refused"}, {}]
+
+
+def test_a_named_batch_that_a_trim_has_cut_keeps_its_number(network: Network) -> None:
+    ns = network.cli("ns", "create", "orders", "--batches")[0]["ns"]
+    first = write_lines(network, ns, numbered(0, 5), "--batch", "--id", "order")[1][0]["seq"]
+    network.cli("ns", "trim", ns, "--below", str(first + 3))
+    assert network.cli("fate", ns, "--id", "order", "--signer", OWNER.public)[0]["seq"] == first
+
+
 def test_the_command_line_exports_and_archives_them(network: Network, tmp_path: Path) -> None:
     ns = network.cli("ns", "create", "lines", "--batches", "--public")[0]["ns"]
     lines = [line.ljust(100, b".") for line in numbered(0, 50_000)]
@@ -246,9 +272,9 @@ def test_the_command_line_exports_and_archives_them(network: Network, tmp_path: 
     assert network.cli("fate", ns, "--id", written[at]["id"])[0]["seq"] == first + at
     assert network.cli("write", ns, lines[at].decode(), "--id", written[at]["id"])[0]["seq"] == first + at
     log = network.cli("read", ns)
-    inside = [
-        entry["seq"] for entry in log if "batch" in entry and entry["seq"] not in entry["batch"].values()
-    ]
+    batches = {one["id"].partition("+")[0]: one["seq"] for one in written}
+    ends = {one["seq"]: batches[one["id"].partition("+")[0]] for one in written if one["id"][-2:] != "+0"}
+    inside = [seq for seq, end in ends.items() if seq < end]
     start, to = inside[0], inside[-1]
 
     with httpx.Client(trust_env=False) as http:
@@ -256,7 +282,7 @@ def test_the_command_line_exports_and_archives_them(network: Network, tmp_path: 
     assert (page["entries"], page["next"]) == (log[start - 1 : start + 1], start + 2)
 
     network.cli("export", ns, "--from", str(start), "--to", str(to), "--out", str(tmp_path / "range"))
-    end = log[to - 1]["batch"]["last"]
+    end = ends[to]
     assert network.cli("verify", str(tmp_path / "range"))[0]["last_seq"] == end
     assert network.cli("read", "--export", str(tmp_path / "range")) == log[start - 1 : end]
 

@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from rig import ALICE, Client, Connect, Json, Network
+from rig import ALICE, OWNER, Client, Connect, Json, Network
 from test_apps import LONG_LEASE_MS, create_lots
 
 BAD = "bad"
@@ -85,6 +85,23 @@ def test_bad_entries_become_dead_letters_in_order(network: Network, connect: Con
         command = "! grep -q 'bad\\|YmFk'"
         network.cli("pipe", "--app", house, "--group", "g", "--dead-letter", dead, "--exec", command)
     assert letters(network, dead) == written
+
+
+@pytest.mark.parametrize("may_read", [True, False])
+def test_a_replayed_entry_gets_a_new_letter_once_its_last_is_trimmed(
+    network: Network, any_client: Connect, connect: Connect, may_read: bool
+) -> None:
+    client = connect()
+    [lot], house = create_lots(network, 1), client.create("house")
+    dead = client.send(op="create", seed=ALICE.seed, name="dead")["ns"]
+    client.call("grant", dead, ALICE, keys=[OWNER.public], roles=["reader", "writer"][not may_read :])
+    fill(client, lot, [b"bad"])
+    for worker in client, client, any_client(language="rust"):
+        assert worker.call("seek", house, group="g", places=[f"{lot}:1"]) == {}
+        assert len(work(worker, house, dead_letter=dead, tries=1)["notices"]) == 1
+        [letter] = [one for one in client.read(dead, ALICE, start="last") if isinstance(one, dict)]
+        assert json.loads(bytes.fromhex(letter["data"]))["seq"] == 2
+        client.call("at", dead, ALICE, what="trim", keys=[], point=letter["seq"] + 1, era=None)
 
 
 def test_nothing_is_skipped_without_its_letter(network: Network, connect: Connect) -> None:

@@ -26,7 +26,10 @@ READ_ERRORS = {
 
 def outcome(saved: keelway.Saved) -> Json:
     last = {"last_seq": saved.last_seq} if saved.last_seq > saved.seq else {}
-    return {"outcome": "saved", "seq": saved.seq, "id": saved.id, "receipt": saved.receipt().hex(), **last}
+    receipt = None
+    with suppress(LookupError):
+        receipt = saved.receipt().hex()
+    return {"outcome": "saved", "seq": saved.seq, "id": saved.id, "receipt": receipt, **last}
 
 
 def seq(pending: keelway.Pending | None) -> int | None:

@@ -212,9 +212,9 @@ class Entry:
     write: Write
 
     def span(self) -> tuple[int, int] | None:
-        """Its batch's first and last numbers."""
+        """Its atomic batch's first and last numbers. Readers are told of none for a gathered write."""
         first, batch = self.seq - self.write.part, self.write.batch
-        return (first, first + batch.count - 1) if batch else None
+        return (first, first + batch.count - 1) if batch and not self.write.gathered else None
 
 
 @dataclass(frozen=True, slots=True)

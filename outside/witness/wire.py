@@ -282,6 +282,8 @@ class Write:
     batch: Batch | None = None
     part: int = 0
     """Which of its batch's entries it stands for. `action` is that entry's payload."""
+    gathered: bool = False
+    """Whether its signing marks its batch as made of single writes."""
     since: int | None = None
     """The last entry that a grant's signers knew of, if they name one."""
     forged: bool = False
@@ -391,6 +393,7 @@ def _read_first_policy(cursor: Cursor) -> FirstPolicy:
 def read_write(cursor: Cursor) -> Write:
     data, start = cursor.data, cursor.at
     ns, write_id = cursor.hash(), WriteId.read(cursor)
+    gathered = data[cursor.at : cursor.at + 9] == b"\2" + u64(0x6761746865726564)
     (after, since), expect_seq = _read_order(cursor), cursor.maybe(lambda: cursor.int(8))
     action_at = cursor.at
     action: bytes | FirstPolicy | PolicyChange
@@ -418,6 +421,7 @@ def read_write(cursor: Cursor) -> Write:
         *(data[start : cursor.at], ns, write_id, after, expect_seq, action, invitation),
         *(content, signer, keys, signatures, signed, whole),
         batch=batch,
+        gathered=gathered,
         since=since,
         part=batch.index if batch else 0,
     )

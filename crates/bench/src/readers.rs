@@ -262,7 +262,7 @@ impl Task {
             }
             if last >= backlog {
                 let nonces =
-                    entries.iter().filter(|entry| entry.ends_write()).filter_map(|entry| {
+                    entries.iter().filter(|entry| entry.seq == *entry.span().end()).filter_map(|entry| {
                         match entry.write.body.id {
                             WriteId::Auto { nonce, .. } => Some(Nonce(nonce)),
                             _ => None,

@@ -339,7 +339,7 @@ impl Client {
     /// A file that proves a write's outcome to anybody who knows the network ID. [`audit::verify`]
     /// checks it. None if no committee judged the write.
     pub fn receipt_file(&self, written: &Written) -> Option<Vec<u8>> {
-        let receipt = written.receipt.as_ref()?.certified();
+        let receipt = written.certified()?;
         Some(audit::receipt_file(&self.trust().directory()?, &receipt, written.write.as_ref()))
     }
 

@@ -1,83 +1,131 @@
 //! Retrying, under its printed ID, a write that an ordered writer gathered into a batch.
 //!
-//! The batch's ID is saved by the batch, by its first payload alone, or not at all. Only that entry shows which. If the
-//! batch can no longer land, each later payload has an ID of its own.
+//! The batch's ID is saved by the batch, by its first payload alone, or not at all. The entry shows which, and so does
+//! the committee for a key that cannot read it. If the batch can no longer land, each later payload has an ID of its own.
 
 use crate::client::Client;
-use keelway_format::{Action, Entry, NotYet, NsId, Refusal, SecretKey, Seq, Write};
-use keelway_protocol::{Access, Command, Doubt, Draft, GatheredId, Outcome, Read, ReadError, Written};
+use keelway_format::{Action, Entry, NotYet, NsId, Refusal, SecretKey, Seq, WriteId};
+use keelway_protocol::{Access, Command, Doubt, Draft, GatheredId, Outcome, Read, ReadError, Start, Written};
 use std::sync::Arc;
 
-/// What has become of the batch that a write was gathered into.
-enum BatchFate {
-    /// It is in the log from this number on.
-    Saved(Seq, Box<Write>),
-    /// Its first payload was saved alone, so the batch never will be.
-    Replaced,
-    /// It is not saved, or this key cannot find out.
-    Other(Outcome),
+/// A saved write, as far as one key can find out.
+struct Found {
+    last: Seq,
+    /// The first of its entries that is kept, if the key may read that.
+    entry: Option<Entry>,
 }
 
 impl Client {
-    /// Asks without writing. It needs the right to read, if anything is saved under the batch's ID.
-    async fn batch_fate(&self, ns: NsId, key: &Arc<SecretKey>, id: GatheredId) -> BatchFate {
-        let question = Draft::shared(ns, key.clone(), Action::data("")).id(id.batch.to_string());
-        let at = match self.send(question.expect_seq(Seq::MAX)).await.outcome {
-            Outcome::Saved(at) | Outcome::Refused(Refusal::Conflict { at }) => at,
-            Outcome::NotYet(NotYet::SeqAhead { .. }) => {
-                return BatchFate::Other(Outcome::NotYet(NotYet::PredecessorMissing));
-            }
-            other => return BatchFate::Other(other),
-        };
-        let read = Read { access: Access::Key(key.clone()), ..Read::new(ns).from(at).to(at) };
-        let found = async { self.read(read).await?.next_batch().await.transpose() }.await;
-        BatchFate::Other(match found.map(|batch| batch?.entries.pop()) {
-            Ok(Some(Entry { write, .. })) if write.body.id == id.batch => {
-                let is_batch = write.body.action.atomic().is_some();
-                return if is_batch { BatchFate::Saved(at, write.into()) } else { BatchFate::Replaced };
-            }
-            Err(ReadError::NotReader) => Outcome::NotYet(NotYet::NotEntitled),
-            Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }) => Outcome::NotYet(NotYet::Forgotten),
-            _ => Outcome::Unknown(Doubt::NoAnswer),
-        })
+    /// The last number of the write that is saved under `id` from entry `first` on. Its `author` finds that out with no
+    /// right to read, and after a trim. The error is the outcome of a question that failed.
+    pub async fn last_of_write(
+        &self,
+        ns: NsId,
+        access: Access,
+        author: Option<&Arc<SecretKey>>,
+        (id, first): (WriteId, Seq),
+    ) -> Result<Seq, Outcome> {
+        Ok(self.find_write(ns, access, author, (id, first)).await?.last)
     }
 
+    async fn find_write(
+        &self,
+        ns: NsId,
+        access: Access,
+        author: Option<&Arc<SecretKey>>,
+        (id, first): (WriteId, Seq),
+    ) -> Result<Found, Outcome> {
+        let read = Read { access, ..Read::new(ns) };
+        let looked = match self.look(&read, Start::At(first)).await {
+            Err(ReadError::Trimmed { floor }) => self.look(&read, Start::At(floor)).await,
+            looked => looked,
+        };
+        let is_it = |entry: &Entry| entry.write.body.id == id && *entry.span().start() == first;
+        let unread = match looked {
+            Ok((_, Some(entry))) if is_it(&entry) => {
+                return Ok(Found { last: *entry.span().end(), entry: Some(entry) });
+            }
+            Ok((_, Some(entry))) if entry.seq > first => NotYet::Forgotten,
+            Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }) => NotYet::Forgotten,
+            Err(ReadError::NotReader) => NotYet::NotEntitled,
+            Err(ReadError::Frozen { era }) => NotYet::Frozen { era },
+            _ => return Err(Outcome::Unknown(Doubt::NoAnswer)),
+        };
+        let author = author.ok_or(Outcome::NotYet(unread))?.clone();
+        let question = Draft::shared(ns, author, Action::SPAN_QUESTION).id(id.to_string()).question();
+        match self.send(question).await.outcome {
+            Outcome::Saved(at) | Outcome::Refused(Refusal::Conflict { at }) => {
+                Ok(Found { last: at.max(first), entry: None })
+            }
+            // A deletion takes the IDs with it.
+            Outcome::Refused(Refusal::Deleted { .. }) => Err(Outcome::NotYet(NotYet::Forgotten)),
+            Outcome::Refused(_) => Ok(Found { last: first, entry: None }),
+            other => Err(other),
+        }
+    }
+
+    /// Every answer has the ID that was given, unless the write has gone under one of its own.
     pub(crate) fn retry_gathered(&self, draft: Draft, id: GatheredId, done: Box<dyn FnOnce(Written) + Send>) {
         let (client, number) = (self.clone(), self.open_changes().open());
-        let first = Draft::shared(draft.ns, draft.key.clone(), Action::data("")).id(id.batch.to_string());
         // Only the first payload may take the batch's ID. The others ask about it.
-        let first = if id.place == 0 { draft.clone().id(id.batch.to_string()) } else { first.question() };
-        self.start_write(Command::Write { draft: first, timeout: self.timeout }, move |written| {
-            let is_taken = matches!(written.outcome, Outcome::Refused(Refusal::Conflict { .. }));
-            let is_told = (id.place == 0 && !is_taken) || matches!(written.outcome, Outcome::Unknown(_));
+        let first = match id.place {
+            0 => draft.clone(),
+            _ => Draft::shared(draft.ns, draft.key.clone(), Action::data("")).expect_seq(Seq::MAX),
+        };
+        let command = Command::Write { draft: first.id(id.batch.to_string()), timeout: self.timeout };
+        self.start_write(command, move |written| {
             let finish = move |client: Client, written| {
                 done(written);
                 client.open_changes().settle(number);
             };
-            if is_told {
-                return finish(client, if id.place == 0 { written } else { Written::bare(written.outcome) });
-            }
+            let at = match (written.outcome, id.place) {
+                (Outcome::Refused(Refusal::Conflict { at }), _) | (Outcome::Saved(at), 1..) => at,
+                (_, 0) => return finish(client, Written { gathered: Some(id), ..written }),
+                (Outcome::NotYet(NotYet::SeqAhead { .. }), _) => {
+                    return finish(client, told(id, Outcome::NotYet(NotYet::PredecessorMissing)));
+                }
+                (other, _) => return finish(client, told(id, other)),
+            };
             tokio::spawn(async move {
-                let written = client.settle_gathered(draft, id).await;
+                let written = client.settle_gathered(draft, id, at, written).await;
                 finish(client, written);
             });
         });
     }
 
-    async fn settle_gathered(&self, draft: Draft, id: GatheredId) -> Written {
-        match self.batch_fate(draft.ns, &draft.key, id).await {
-            BatchFate::Saved(at, batch) => {
-                let saved = batch.body.action.payloads().nth(id.place as usize);
-                if saved.is_none() || !draft.action.payloads().eq(saved) {
-                    return Written::bare(Outcome::Refused(Refusal::Conflict { at }));
+    /// The committee has said, in `taken`, that entry `at` has the batch's ID.
+    async fn settle_gathered(&self, draft: Draft, id: GatheredId, at: Seq, taken: Written) -> Written {
+        let (access, seq) = (Access::Key(draft.key.clone()), at + Seq::from(id.place));
+        let Found { last, entry } =
+            match self.find_write(draft.ns, access, Some(&draft.key), (id.batch, at)).await {
+                // A recovery may have given that number again.
+                Ok(_) if self.trust().era(draft.ns) != taken.era() => {
+                    return told(id, Outcome::Unknown(Doubt::NoAnswer));
                 }
-                let written = self.submit(*batch).await;
-                let outcome =
-                    written.saved().map_or_else(|other| other, |at| Outcome::Saved(at + Seq::from(id.place)));
-                Written { outcome, place: Some(id.place), ..written }
+                Ok(found) => found,
+                Err(outcome) => return told(id, outcome),
+            };
+        if last == at && id.place > 0 {
+            return self.send(draft.id(id.alone().to_string())).await;
+        }
+        let kept = entry.as_ref().and_then(|entry| {
+            entry.write.body.action.payloads().nth(seq.checked_sub(entry.seq)?.try_into().ok()?)
+        });
+        if last == at || last < seq || kept.is_some_and(|kept| !draft.action.payloads().eq([kept])) {
+            return told(id, Outcome::Refused(Refusal::Conflict { at }));
+        }
+        match entry.filter(|entry| entry.seq == at) {
+            // The same bytes get a receipt.
+            Some(Entry { write, .. }) => {
+                let written = self.submit(write).await;
+                let outcome = written.saved().map(|at| Outcome::Saved(at + Seq::from(id.place)));
+                Written { outcome: outcome.unwrap_or_else(|other| other), gathered: Some(id), ..written }
             }
-            BatchFate::Replaced => self.send(draft.id(id.alone().to_string())).await,
-            BatchFate::Other(outcome) => Written::bare(outcome),
+            None => Written { receipt: taken.receipt, ..told(id, Outcome::Saved(seq)) },
         }
     }
+}
+
+fn told(id: GatheredId, outcome: Outcome) -> Written {
+    Written { gathered: Some(id), ..Written::bare(outcome) }
 }

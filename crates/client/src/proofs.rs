@@ -64,7 +64,7 @@ impl Client {
     /// As [`Client::receipt_file`], with a proof of the entry's time. Without the right to read that entry, it proves
     /// only that the entry is no later than this call. If no node answers, it proves no time.
     pub async fn dated_receipt(&self, written: &Written, access: Access) -> Option<Vec<u8>> {
-        let receipt = written.receipt.as_ref()?.certified();
+        let receipt = written.certified()?;
         // A gathered write's own number may be later than its batch's.
         if let (Ok(_), Verdict::Saved(seq)) = (written.saved(), receipt.item.verdict)
             && let Some(dating) = self.dating(receipt.item.ns, seq, access).await
@@ -148,11 +148,11 @@ impl Client {
         })
     }
 
-    /// `seq`, or the last number of the atomic batch that this entry is in.
+    /// `seq`, or the last number of the batch that this entry is in, be that atomic or gathered.
     async fn end_of_write(&self, ns: NsId, access: Access, seq: Seq) -> Result<Seq, ReadError> {
         let read = Read { access, ..Read::new(ns).from(seq).to(seq) };
         match async { self.read(read).await?.next_batch().await.transpose() }.await {
-            Ok(found) => Ok(found.and_then(|found| found.entries[0].batch()).map_or(seq, |all| *all.end())),
+            Ok(found) => Ok(found.map_or(seq, |found| *found.entries[0].span().end())),
             Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }) => Ok(seq),
             Err(error) => Err(error),
         }

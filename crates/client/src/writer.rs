@@ -21,8 +21,9 @@ const POISONED: &str = "no holder of this lock panics";
 /// The log gets a prefix of what is written here, with others' entries between. Once one write is not
 /// saved, every later one fails too; open a new writer to go on.
 ///
-/// Where the owners have set `batches`, writes that wait together are gathered into atomic batches. Each still has
+/// Where the owners have set `batches`, writes that wait together are gathered into batches. Each still has
 /// its own outcome, number and [`Written::printed_id`], and shares its bytes and receipt with the others of its batch.
+/// Readers and workers get them as single writes.
 ///
 /// A call takes its write at once. The future that it returns only waits for room, so that the caller
 /// does not run ahead of the link. Dropping that future, or the writer, cancels nothing.
@@ -162,7 +163,7 @@ impl Shared {
                 if let Err(outcome) = written.saved() {
                     shared.state().fail(number, outcome);
                 }
-                let is_gathered = written.place.is_some();
+                let is_gathered = written.gathered.is_some();
                 done(written);
                 let mut state = shared.state();
                 state.window.gathers = is_gathered;

@@ -7,6 +7,7 @@
 use crate::codec::invalid;
 use crate::ids::{Domain, Hash};
 use crate::limits::BATCH_ENTRIES;
+use crate::write::Body;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
@@ -45,7 +46,17 @@ fn next_link(link: Hash, encoded: &[u8]) -> Hash {
     )
 }
 
+impl Body {
+    /// Whether it is a batch that an ordered writer made of single writes. Consumers may divide such a one.
+    pub fn is_gathered(&self) -> bool {
+        self.order.nonce() == Some(AtomicBatch::GATHERED) && self.action.atomic().is_some()
+    }
+}
+
 impl AtomicBatch {
+    /// The nonce of a [signing](crate::Order::Signing) that marks a batch as [gathered](Body::is_gathered).
+    pub const GATHERED: u64 = u64::from_be_bytes(*b"gathered");
+
     fn of(count: u32, index: u32, link: Hash, encoded: Bytes, last_link: OnceLock<Hash>) -> Self {
         let first = take_encoded(&mut &encoded[..]).map(|first| encoded.slice(LENGTH_BYTES..first.len()));
         Self { count, index, link, payload: first.unwrap_or_default(), encoded, last_link }

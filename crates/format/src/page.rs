@@ -24,16 +24,22 @@ impl Entry {
         self.write.leaf(self.seq, self.time)
     }
 
-    /// The numbers of the atomic batch that it is in.
-    pub fn batch(&self) -> Option<RangeInclusive<Seq>> {
-        let batch = self.write.body.action.atomic()?;
-        let first = self.seq.saturating_sub(batch.index().into());
-        Some(first..=first.saturating_add(Seq::from(batch.count()).saturating_sub(1)))
+    /// The numbers that its signed write has taken, be that single, atomic or gathered. No page or head ends among them.
+    pub fn span(&self) -> RangeInclusive<Seq> {
+        let action = &self.write.body.action;
+        let later = action.entries().saturating_sub(1);
+        self.seq.saturating_sub(action.index().into())..=self.seq.saturating_add(later.into())
     }
 
-    /// False if the next entry is of the same atomic batch.
+    /// The numbers of the atomic batch that it is in. A [gathered](crate::Body::is_gathered) write is in none.
+    pub fn batch(&self) -> Option<RangeInclusive<Seq>> {
+        let body = &self.write.body;
+        (body.action.atomic().is_some() && !body.is_gathered()).then(|| self.span())
+    }
+
+    /// False if the next entry is of the same atomic batch, so that a consumer must get both or neither.
     pub fn ends_write(&self) -> bool {
-        self.write.body.action.entries() == 1
+        self.batch().is_none_or(|all| *all.end() == self.seq)
     }
 }
 

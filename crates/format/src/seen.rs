@@ -1,7 +1,7 @@
 //! What a namespace remembers of each saved write, so that none lands twice.
 
 use crate::ids::{Domain, Hash, Seq, Time};
-use crate::write::{Author, Fingerprint, Hashed, WriteId};
+use crate::write::{Action, Author, Body, Fingerprint, Hashed, Payload, Write, WriteId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::RangeInclusive;
 
@@ -84,9 +84,40 @@ impl WriteId {
     }
 }
 
+impl IdKey {
+    /// Where the span of the batch with this ID is filed.
+    fn of_span(self) -> Self {
+        Self { fingerprint: Fingerprint(Hash::of(Domain::Span, &self.fingerprint).short()), ..self }
+    }
+}
+
+impl Action {
+    /// What a write holds that [asks for a span](Body::asks_for_span). No payload has this hash.
+    pub const SPAN_QUESTION: Self = Self::Data { payload: Payload::Hash(Hash([0; 32])), invitation: None };
+}
+
+impl Body {
+    /// Whether it only asks if a batch has its ID. If so, it is a conflict at the batch's last entry.
+    ///
+    /// It expects entry 0, so it cannot land. Nodes of 0.6.0 call it malformed, and never put it in a block.
+    #[inline]
+    pub fn asks_for_span(&self) -> bool {
+        self.expect_seq == Some(0) && self.action == Action::SPAN_QUESTION
+    }
+}
+
+impl Write {
+    /// Whether a node takes it from a client.
+    pub fn is_sendable(&self) -> bool {
+        self.is_whole() || self.body.asks_for_span()
+    }
+}
+
 impl Hashed {
+    /// The row that decides whether it is a repeat or a conflict.
     pub fn id_key(&self) -> IdKey {
-        IdKey { bucket: self.body.id.bucket(), fingerprint: self.fingerprint }
+        let key = IdKey { bucket: self.body.id.bucket(), fingerprint: self.fingerprint };
+        if self.body.asks_for_span() { key.of_span() } else { key }
     }
 
     /// What is filed of this write once it is entry `seq`: its ID, its signing if a later write can name that, and
@@ -95,10 +126,8 @@ impl Hashed {
         let (key, action) = (self.id_key(), &self.body.action);
         let signing =
             self.body.order.nonce().map(|nonce| (key.of_signing(nonce), Seen { seq, content: [0; 24] }));
-        let span = action.atomic().map(|batch| {
-            let fingerprint = Fingerprint(Hash::of(Domain::Span, &key.fingerprint).short());
-            (IdKey { fingerprint, ..key }, Seen::span(seq, batch.count().saturating_sub(1)))
-        });
+        let span =
+            action.atomic().map(|batch| (key.of_span(), Seen::span(seq, batch.count().saturating_sub(1))));
         let rows =
             if action.index() == 0 { [Some((key, self.seen_at(seq))), signing, span] } else { [None; 3] };
         rows.into_iter().flatten()

@@ -67,7 +67,7 @@ impl Before<'_> {
             Verdict::Saved(seen.seq)
         } else {
             mark("log.conflict");
-            Verdict::Refused(Refusal::Conflict { at: seen.seq })
+            Verdict::Refused(Refusal::Conflict { at: seen.last() })
         })
     }
 

@@ -8,7 +8,7 @@ use crate::host::Host;
 use crate::messages::record::Row;
 use keelway_format::{Write, decode};
 use keelway_marks::rule;
-use keelway_roster::version::{BATCHES, FIRST, LATEST, Version, WITHDRAWALS};
+use keelway_roster::version::{BATCHES, FIRST, LATEST, V0_7, Version, WITHDRAWALS};
 use keelway_store::StoreError;
 
 /// Why a node that the stewards have left behind rejects a batch, if that comes before their entry.
@@ -45,9 +45,11 @@ impl Host {
     }
 }
 
-/// The first version that can decode the write.
+/// The first version that can decode and judge the write.
 fn since(write: &Write) -> Version {
-    if write.body.needs_withdrawals() {
+    if write.body.asks_for_span() {
+        V0_7
+    } else if write.body.needs_withdrawals() {
         WITHDRAWALS
     } else if write.body.action.needs_batches() {
         BATCHES

@@ -2,7 +2,7 @@
 
 use crate::api::{Draft, NO_ENTRY};
 use crate::link::Link;
-use keelway_format::{Action, Body, Era, Order, Predecessor, Refusal, Time, WriteId};
+use keelway_format::{Action, AtomicBatch, Body, Era, Order, Predecessor, Refusal, Time, WriteId};
 use std::time::Duration;
 
 /// How often a draft is signed again for a wrong clock.
@@ -78,7 +78,7 @@ impl Drafted {
         // A printed automatic ID brings its own deadline, which signing again cannot move.
         let good_for = if id.deadline() == deadline { lifetime } else { Duration::ZERO };
         self.given = Some((id, good_for));
-        self.signing = self.is_gathered.then(|| link.random());
+        self.signing = self.is_gathered.then_some(AtomicBatch::GATHERED);
         let (era, since) = (self.era.unwrap_or_default(), self.draft.since.unwrap_or(0));
         let mut order = Order::knowing(era, since, after.map(|one| one.id).or(self.draft.after));
         if self.is_gathered || after.is_some_and(|one| one.signing.is_some()) {

@@ -7,6 +7,8 @@
 //! payload goes again alone, **under the batch's ID**, and the committee saves at most one of the two. The write
 //! behind a batch waits for that very signing. If the lone payload is saved, all the old bytes are therefore dead,
 //! and the rest is signed afresh.
+//!
+//! The signing's nonce [marks](keelway_format::Body::is_gathered) the batch, so consumers take its entries singly.
 
 use crate::api::{Event, Id};
 use crate::calls::NEVER;
@@ -14,7 +16,8 @@ use crate::link::Link;
 use crate::outcome::{Outcome, Written};
 use crate::writer::unsent_successors_outcome;
 use bytes::Bytes;
-use keelway_format::{Action, Hash, NotYet, NsId, Payload, Time, Write, WriteId, limits};
+use keelway_format::wire::Tag;
+use keelway_format::{Action, NotYet, NsId, Payload, Time, WriteId, limits};
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 /// A writer with open writes ends a batch that is not full at most this often.
@@ -65,14 +68,16 @@ pub(crate) enum Callers {
     Gathered(Vec<Id>, Rival),
     /// Nobody does. The write asks whether this namespace takes batches.
     Asking(NsId),
+    /// The batch with this tag does, whose rival the write is.
+    Batch(Tag),
 }
 
 /// A gathered batch's first payload, as a write of its own under the same ID.
 pub(crate) enum Rival {
     Unsent,
-    /// It is sent in place of this batch.
-    Sent(Box<(Write, Hash)>),
-    /// It met a conflict, so the batch is saved.
+    /// It is open under this tag. A late answer about the batch is therefore never taken for its own.
+    Sent(Tag),
+    /// It was refused, so the batch is saved, or will be refused too.
     Lost,
 }
 
@@ -81,25 +86,22 @@ impl Callers {
         match self {
             Self::One(id) => is_wanted(id),
             Self::Gathered(ids, _) => ids.iter().any(is_wanted),
-            Self::Asking(_) => false,
+            Self::Asking(_) | Self::Batch(_) => false,
         }
     }
 
     /// Gives each caller what it would have had of a write of its own.
     pub fn tell(self, link: &mut Link, mut written: Written) {
-        let (ids, rival) = match self {
+        let ids = match self {
             Self::One(id) => return link.emit(Event::Written(id, written)),
-            Self::Gathered(ids, rival) => (ids, rival),
-            Self::Asking(_) => return,
+            Self::Gathered(ids, _) => ids,
+            Self::Asking(_) | Self::Batch(_) => return,
         };
-        written.place = Some(0);
-        link.emit(Event::Written(ids[0], written.clone()));
-        if let Rival::Sent(batch) = rival {
-            (written.write, written.receipt) = (Some(batch.0), None);
-        }
-        for (place, id) in (1..).zip(&ids[1..]) {
-            written.place = Some(place);
+        let batch = written.id();
+        for (place, id) in (0..).zip(&ids) {
+            written.gathered = batch.map(|batch| GatheredId { batch, place });
             written.outcome = match written.outcome {
+                first if place == 0 => first,
                 Outcome::Saved(seq) => Outcome::Saved(seq + 1),
                 failed => unsent_successors_outcome(failed),
             };
@@ -199,6 +201,7 @@ pub(crate) fn is_only_for_batches(why: NotYet) -> bool {
         why,
         NotYet::NoBatches
             | NotYet::NetworkOutdated
+            | NotYet::OverQuota
             | NotYet::OverBurst { .. }
             | NotYet::OverSize { .. }
             | NotYet::OverRate { .. }

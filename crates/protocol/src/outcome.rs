@@ -3,7 +3,7 @@
 use crate::gathering::GatheredId;
 use crate::point::Point;
 use crate::receipt::HeldReceipt;
-use keelway_format::{Era, NotYet, Refusal, Seq, Verdict, Write, WriteId};
+use keelway_format::{Certified, Era, NotYet, Receipt, Refusal, Seq, Verdict, Write, WriteId};
 use std::ops::RangeInclusive;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -63,30 +63,36 @@ impl Doubt {
 #[must_use = "a write may not have been saved"]
 pub struct Written {
     pub outcome: Outcome,
-    /// The bytes that the outcome is about. None if there are none that could ever land. The writes that
-    /// an ordered writer has gathered all have their batch here.
+    /// The bytes that the outcome is about. None if there are none that could ever land, unless it was `gathered`.
+    /// Gathered writes share their batch's bytes, so retry one by its [printed ID](Written::printed_id).
     pub write: Option<Write>,
     /// The proof, if a committee judged this write.
     pub receipt: Option<HeldReceipt>,
-    /// Its place in `write`, from 0, if it was gathered.
-    pub place: Option<u32>,
+    /// Its batch's ID and its place there, if an ordered writer gathered it.
+    pub gathered: Option<GatheredId>,
 }
 
 impl Written {
     /// An outcome with no write and no receipt.
     pub fn bare(outcome: Outcome) -> Self {
-        Self { outcome, write: None, receipt: None, place: None }
+        Self { outcome, write: None, receipt: None, gathered: None }
     }
 
     /// What [`crate::Draft::id`] takes to retry this write, in any client.
     pub fn printed_id(&self) -> Option<String> {
-        let batch = self.id()?;
-        Some(self.place.map_or_else(|| batch.to_string(), |place| GatheredId { batch, place }.to_string()))
+        self.gathered.map(|id| id.to_string()).or_else(|| Some(self.id()?.to_string()))
     }
 
     /// That of `write`, which gathered writes share.
     pub fn id(&self) -> Option<WriteId> {
-        self.write.as_ref().map(|write| write.body.id)
+        self.gathered.map(|id| id.batch).or(self.write.as_ref().map(|write| write.body.id))
+    }
+
+    /// The receipt, if it proves the outcome to others. That of a gathered write's retry does so only if the key could
+    /// read the whole batch.
+    pub fn certified(&self) -> Option<Certified<Receipt>> {
+        let receipt = self.receipt.as_ref()?.certified();
+        (matches!(receipt.item.verdict, Verdict::Saved(_)) == self.saved().is_ok()).then_some(receipt)
     }
 
     /// The era of its receipt. It is 0 unless a committee of a recovered namespace has judged the write.
@@ -107,7 +113,7 @@ impl Written {
 
     /// The numbers of all the caller's entries, or else the outcome as an error. Only a batch has several.
     pub fn seqs(&self) -> Result<RangeInclusive<Seq>, Outcome> {
-        let own = self.write.as_ref().filter(|_| self.place.is_none());
+        let own = self.write.as_ref().filter(|_| self.gathered.is_none());
         self.saved()
             .map(|first| first..=first + own.map_or(1, |write| Seq::from(write.body.action.entries())) - 1)
     }

@@ -193,19 +193,16 @@ impl Writes {
         let era = certificate.statement.era();
         let batch = Arc::new(Receipts { receipts, proof, certificate });
         for (at, judged) in verdicts.iter().enumerate() {
-            let is_rival = matches!(self.rival(judged.tag), Some(Rival::Sent(_)));
             match judged.verdict {
                 Verdict::Saved(first) => {
                     let signed = self.calls.get(judged.tag).and_then(|call| call.what.signed.as_ref());
                     let size =
                         first + signed.map_or(1, |(write, _)| u64::from(write.body.action.entries())) - 1;
                     view.raise(batch.receipts[at].1.ns, Height { era, size });
-                    if is_rival {
-                        self.scatter(link, judged.tag);
-                    }
                 }
-                Verdict::Refused(Refusal::Conflict { .. }) if is_rival => {
-                    self.restore_batch(link, judged.tag);
+                // Its rival is saved, and has yet to be told so.
+                Verdict::Refused(Refusal::Conflict { .. }) if self.has_open_rival(judged.tag) => {
+                    self.wait_turn(link, judged.tag, Doubt::NoAnswer, 0);
                     continue;
                 }
                 Verdict::Refused(Refusal::Expired { now }) => {
@@ -237,13 +234,20 @@ impl Writes {
             Decline::Invalid(claimed) if !rule("client-checks-invalid") => {
                 self.finish(link, tag, Outcome::Refused(claimed), None);
             }
+            Decline::Invalid(Refusal::Malformed) if write.body.asks_for_span() => {
+                self.finish(link, tag, Outcome::NotYet(NotYet::NetworkOutdated), None);
+            }
             Decline::Invalid(_) => match check_writes([Hashed::new(write.clone())].iter())[..] {
                 [Err(why)] => self.finish(link, tag, Outcome::Refused(why), None),
                 _ => return Err(Fault::lie("it called a valid write invalid")),
             },
             Decline::NotYet(NotYet::PredecessorMissing) => self.wait_turn(link, tag, Doubt::NoAnswer, 0),
-            // A later write of its writer is saved, and could only land after it.
-            Decline::NotYet(_) if self.is_proved_saved(tag) => self.retry(link, tag, Doubt::NoAnswer, 0),
+            Decline::NotYet(_) if self.has_open_rival(tag) => self.wait_turn(link, tag, Doubt::NoAnswer, 0),
+            Decline::NotYet(_)
+                if self.has_saved_successor(tag) || matches!(self.rival(tag), Some(Rival::Lost)) =>
+            {
+                self.retry(link, tag, Doubt::NoAnswer, 0)
+            }
             Decline::NotYet(why)
                 if is_only_for_batches(why) && matches!(self.rival(tag), Some(Rival::Unsent)) =>
             {
@@ -395,10 +399,14 @@ impl Writes {
         self.calls.get(tag).and_then(|call| call.what.draft.as_ref()).is_some_and(|drafted| drafted.only_asks)
     }
 
-    fn is_proved_saved(&self, tag: Tag) -> bool {
+    /// Whether a later write of its writer is saved, which could only land after it.
+    fn has_saved_successor(&self, tag: Tag) -> bool {
         let writer = self.calls.get(tag).and_then(|call| self.writers.get(&call.what.writer?));
         writer.is_some_and(|writer| writer.saved.range(tag..).next().is_some())
-            || matches!(self.rival(tag), Some(Rival::Lost))
+    }
+
+    fn has_open_rival(&self, tag: Tag) -> bool {
+        matches!(self.rival(tag), Some(Rival::Sent(_)))
     }
 
     /// Gives a draft a tag, at the end of its writer's order.
@@ -479,16 +487,16 @@ impl Writes {
     /// Starts afresh with a draft that expired before its time, and with all that waited for it.
     fn sign_again(&mut self, link: &mut Link, tag: Tag) -> bool {
         let Some(open) = self.calls.get_mut(tag).map(|call| &mut call.what) else { return false };
-        if !open.draft.as_mut().is_some_and(|drafted| drafted.may_sign_again(link.lived())) {
+        if matches!(open.callers, Callers::Batch(_))
+            || !open.draft.as_mut().is_some_and(|drafted| drafted.may_sign_again(link.lived()))
+        {
             return false;
         }
         mark("protocol.signed-again");
         let writer = open.writer;
         for tag in std::iter::once(tag).chain(self.cut(writer, tag)) {
             let Some(mut call) = self.calls.remove(tag) else { continue };
-            if let Callers::Gathered(_, rival) = &mut call.what.callers {
-                *rival = Rival::Unsent;
-            }
+            self.drop_rival(link, &mut call.what.callers);
             link.send(Request::Cancel { tag });
             self.room.leave(tag, call.what.bytes);
             let give_up = call.give_up();
@@ -533,8 +541,10 @@ impl Writes {
 
     fn finish(&mut self, link: &mut Link, tag: Tag, outcome: Outcome, receipt: Option<HeldReceipt>) {
         let Some((callers, written, writer)) = self.close(link, tag, outcome, receipt) else { return };
-        if let Callers::Asking(ns) = callers {
-            return self.allowed.hear(link, ns, outcome);
+        match callers {
+            Callers::Asking(ns) => return self.allowed.hear(link, ns, outcome),
+            Callers::Batch(batch) => return self.hear_rival(link, batch, written),
+            Callers::One(_) | Callers::Gathered(..) => {}
         }
         let Some((writer_id, writer)) = writer.and_then(|id| Some((id, self.writers.get_mut(&id)?))) else {
             return callers.tell(link, written);
@@ -593,11 +603,12 @@ impl Writes {
         if let Some((write, _)) = call.what.signed.as_ref().filter(|_| call.stage() != Stage::Held) {
             self.brakes.closed(link, write.body.ns, tag);
         }
-        let Open { callers, writer, bytes, signed, .. } = call.what;
+        let Open { mut callers, writer, bytes, signed, .. } = call.what;
+        self.drop_rival(link, &mut callers);
         self.room.leave(tag, bytes);
         Some((
             callers,
-            Written { outcome, write: signed.map(|(write, _)| write), receipt, place: None },
+            Written { outcome, write: signed.map(|(write, _)| write), receipt, gathered: None },
             writer,
         ))
     }
@@ -626,7 +637,7 @@ fn check_form(link: &Link, write: &Write) -> Result<(), Refusal> {
         Action::Create(first) if first.network != Network::Id(network) && write.body.ns != network => {
             Err(Refusal::WrongNetwork)
         }
-        _ if write.is_stripped() => Err(Refusal::Malformed),
+        _ if !write.is_sendable() => Err(Refusal::Malformed),
         _ => Ok(()),
     }
 }

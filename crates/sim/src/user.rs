@@ -303,7 +303,7 @@ impl World {
                 let outcome = match written.outcome {
                     // A gathered write is told its own number, and the record wants its batch's first.
                     Outcome::Saved(seq) => {
-                        keelway_check::Outcome::Saved(seq - written.place.map_or(0, u64::from))
+                        keelway_check::Outcome::Saved(seq - written.gathered.map_or(0, |id| id.place.into()))
                     }
                     Outcome::Refused(why) => keelway_check::Outcome::Refused(why),
                     Outcome::NotYet(_) => keelway_check::Outcome::NotYet,

@@ -3,7 +3,7 @@
 use crate::errors::write_error;
 use keelway_client::format::NsId;
 use keelway_client::{Trust, Written, audit};
-use pyo3::prelude::*;
+use pyo3::{exceptions::PyLookupError, prelude::*};
 use std::io::Write;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -38,15 +38,19 @@ impl Saved {
     }
 
     /// A file that `keelway verify` checks offline.
-    fn receipt(&self) -> Vec<u8> {
-        let receipt = self.written.receipt.as_ref().expect("a saved write has a receipt").certified();
+    fn receipt(&self) -> PyResult<Vec<u8>> {
+        let receipt = self.written.certified().ok_or_else(no_receipt)?;
         let directory = self.trust.directory().expect("it has verified the receipt");
-        audit::receipt_file(&directory, &receipt, self.written.write.as_ref())
+        Ok(audit::receipt_file(&directory, &receipt, self.written.write.as_ref()))
     }
 
     fn __repr__(&self) -> String {
         format!("Saved(seq={})", self.seq)
     }
+}
+
+pub fn no_receipt() -> PyErr {
+    PyLookupError::new_err("a gathered write's retry has a receipt only if its key can read the whole batch")
 }
 
 /// `name` is the ID that the caller gave, if any.

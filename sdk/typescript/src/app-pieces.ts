@@ -45,9 +45,11 @@ export interface Piece {
 export const isWork = ({ entries, notice }: Piece): boolean =>
   entries.length > 0 || (notice !== undefined && notice.kind !== "dead_letter");
 
-/** The counts of entries after which it may be cut, in order. No cut lies within a write. */
+/** The counts of entries after which it may be cut, in order. No cut lies within an atomic batch. */
 export const cutsOf = ({ entries }: Piece): number[] =>
-  [...entries.keys()].filter((count) => count > 0 && entries[count]!.before === 0);
+  [...entries.keys()].filter(
+    (count) => count > 0 && (entries[count]!.before === 0 || !entries[count]!.batch),
+  );
 
 /** Its first entries, and the rest. */
 export function cutAt(piece: Piece, count: number): [Piece, Piece] {

@@ -9,7 +9,7 @@ import pLimit from "p-limit";
 import { type Place, printPlace, type Span } from "./feed.js";
 import { eraOf } from "./format/decree.js";
 import { toHex } from "./format/hash.js";
-import type { OpenPage } from "./format/page.js";
+import type { Entry, OpenPage } from "./format/page.js";
 import { settingsOf } from "./format/settings.js";
 import { ReadError } from "./outcome.js";
 import { fetchPolicy } from "./policy.js";
@@ -118,8 +118,8 @@ export class Looks {
     );
   }
 
-  /** Throws if a trim or a recovery has passed a place. That shows only with the entry after it. */
-  async check(ns: string, place: Place): Promise<void> {
+  /** Throws if a trim or a recovery has passed a place. That shows only with the entry after it, which this gives. */
+  async check(ns: string, place: Place): Promise<Entry | undefined> {
     const span = {
       ...after(place),
       to: place.seq + 1,
@@ -128,8 +128,9 @@ export class Looks {
       timeoutMs: this.timeoutMs,
     };
     const reader = await Reader.open(this.session, new Map([[ns, span]]), this.access, undefined);
-    await reader.batches().next();
+    const next = await reader.batches().next();
     reader.close();
+    return next.value?.[0];
   }
 
   /** The entry before where `last` or `next` was at a time. */

@@ -18,14 +18,14 @@ import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
 import { checkId, namespaceId, type Reading, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
 import { DeadLetters } from "./group/letters.js";
-import { type Calls, parseGathered, retryGathered } from "./gathered.js";
+import { type Calls, type GatheredId, parseGathered, retryGathered, submitOwn } from "./gathered.js";
 import { Gatherer } from "./gathering.js";
 import { GroupLog } from "./group/log.js";
 import { begin, type Lag, lagOf, seek } from "./group/places.js";
 import { persist } from "./group/tries.js";
 import { type OwnPlaces, Worker } from "./group/worker.js";
 import { checkPublic, parseInvitation, parseTicket, parseToken } from "./key.js";
-import type { Draft, Lane } from "./lane.js";
+import type { Draft } from "./lane.js";
 import type { Status } from "./link.js";
 import { hasLosses, lostWrites } from "./lost.js";
 import { checkName, ID } from "./names.js";
@@ -283,7 +283,10 @@ export class Client {
   ): Promise<Written> {
     only(options, ...WRITE, "invitation");
     const [action, gathered] = [dataAction(data, invitationOf(options)), parseGathered(options.id)];
-    if (!gathered) return this.send(ns, action, options);
+    return gathered ? this.retry(ns, action, gathered, options) : this.send(ns, action, options);
+  }
+
+  private retry(ns: string, action: Action, gathered: GatheredId, options: WriteOptions): Promise<Written> {
     const { key, timeoutMs } = options;
     const calls: Calls = {
       send: (action, id) => this.send(ns, action, { ...options, id }),
@@ -294,6 +297,7 @@ export class Client {
         for await (const entry of reader) return entry;
         return undefined;
       },
+      era: () => this.knownEra(this.id(ns)),
     };
     return retryGathered(calls, action, gathered);
   }
@@ -333,7 +337,8 @@ export class Client {
   submit(write: Uint8Array, options: { timeoutMs?: number } = {}): Promise<Written> {
     only(options, "timeoutMs");
     const { writes, parts } = this.session;
-    return (split(write).length > 1 ? parts : writes).submit(write, this.timeout(options));
+    const sender = split(write).length > 1 ? parts : writes;
+    return submitOwn(write, (bytes) => sender.submit(bytes, this.timeout(options)));
   }
 
   /**
@@ -347,7 +352,7 @@ export class Client {
 
   /**
    * Opens a pipeline of ordered writes. An invitation rides with them until one is saved.
-   * Where the owners have set `batches`, and there is no `store`, it gathers waiting writes that have no `id`.
+   * Where the owners have set `batches`, one key signs, and there is no `store`, it gathers waiting writes that have no `id`.
    */
   writer(
     ns: string,
@@ -357,12 +362,17 @@ export class Client {
     const [target, { writes }] = [this.id(ns), this.session];
     const { key, lifetimeMs, timeoutMs } = options;
     const gatherer = new Gatherer(writes, {
-      draft: (action, id, lane) => this.send(target, action, { key, id, lifetimeMs, timeoutMs }, lane),
+      draft: (action, id, lane, isGathered) => {
+        const draft = { ...this.terms(target, { key, id, lifetimeMs }), action, isGathered };
+        return writes.draft(target, draft, this.timeout({ timeoutMs }), lane);
+      },
+      retry: (action, id) => this.retry(target, action, id, { key, lifetimeMs, timeoutMs }),
       submit: (write, lane) => writes.submit(write, this.timeout({ timeoutMs }), { lane }),
-      // An outbox must hold each write from its call to its outcome.
-      ask: this.options.store
-        ? undefined
-        : (expectSeq) => this.question(target, dataAction("", null), { key, timeoutMs }, expectSeq),
+      // An outbox must hold each write from its call to its outcome, and a batch has one signer.
+      ask:
+        this.options.store || Array.isArray(key)
+          ? undefined
+          : (expectSeq) => this.question(target, dataAction("", null), { key, timeoutMs }, expectSeq),
     });
     return new Writer((action, id) => gatherer.write(action, id), invitationOf(options), gatherer);
   }
@@ -746,10 +756,10 @@ export class Client {
     };
   }
 
-  private send(ns: string, action: Action, options: WriteOptions & Since, lane?: Lane): Promise<Written> {
+  private send(ns: string, action: Action, options: WriteOptions & Since): Promise<Written> {
     const id = this.id(ns);
     const draft = { ...this.terms(id, options), action };
-    return this.session.writes.draft(id, draft, this.timeout(options), lane);
+    return this.session.writes.draft(id, draft, this.timeout(options));
   }
 
   /** Sends a write that expects a number which no log reaches, past the outbox. */

@@ -8,12 +8,14 @@
  * payload goes again alone, under the batch's ID, and the committee saves at most one of the two. The write behind
  * a batch waits for that very signing. If the lone payload is saved, all the old bytes are therefore dead, and the
  * rest is signed afresh.
+ *
+ * The signing's nonce marks the batch as gathered, so consumers take its entries singly.
  */
 
 import { batchIn, dataOf, Payloads, payloadsOf } from "./format/batch.js";
 import { type Action, LIMITS } from "./format/types.js";
 import { parseId } from "./format/write.js";
-import { partOf } from "./gathered.js";
+import { asShare, type GatheredId, partOf } from "./gathered.js";
 import { ASKS_FOR_BATCHES, type Lane, successorsOutcome } from "./lane.js";
 import type { Written } from "./outcome.js";
 import type { Writes } from "./writes.js";
@@ -25,11 +27,20 @@ const GATHERED_BYTES = 128 << 10;
 /** How long a namespace that takes no batches is left before it is asked again. */
 const ASK_EVERY_MS = 10_000;
 /** After these, a batch's payloads might be saved one by one, or some of them. */
-const ONLY_FOR_BATCHES = ["no_batches", "network_outdated", "over_burst", "over_size", "over_rate"];
+const ONLY_FOR_BATCHES = [
+  "no_batches",
+  "network_outdated",
+  "over_quota",
+  "over_burst",
+  "over_size",
+  "over_rate",
+];
 
 export interface Outlet {
-  draft(action: Action, id: string | undefined, lane: Lane): Promise<Written>;
+  draft(action: Action, id: string | undefined, lane: Lane, isGathered?: boolean): Promise<Written>;
   submit(write: Uint8Array, lane: Lane): Promise<Written>;
+  /** Writes a gathered payload again under its ID. */
+  retry(action: Action, id: GatheredId): Promise<Written>;
   /** Sends empty data that expects this number. It is absent if the writer may not gather. */
   ask: ((expectSeq: number) => Promise<Written>) | undefined;
 }
@@ -114,8 +125,12 @@ export class Gatherer {
   };
 
   private add(parcel: Parcel): void {
-    this.send(parcel, this.outlet.draft(parcel.action, parcel.id, this.lane));
+    this.send(parcel, this.draft(parcel));
     if (this.parcels.push(parcel) === 1) void this.report();
+  }
+
+  private draft({ action, id, callers }: Parcel): Promise<Written> {
+    return this.outlet.draft(action, id, this.lane, callers.length > 1);
   }
 
   private send(parcel: Parcel, sending: Promise<Written>): void {
@@ -139,7 +154,7 @@ export class Gatherer {
       try {
         const written = await parcel.sending!;
         const isTurnedAway = written.outcome === "not_yet" && ONLY_FOR_BATCHES.includes(written.reason);
-        if (!(isTurnedAway && parcel.mayScatter)) this.tell(parcel.callers, written);
+        if (!(isTurnedAway && parcel.mayScatter)) this.tell(parcel, written);
         else if (await this.sendRival(parcel, written)) continue;
       } catch (error) {
         this.hasFailed = true;
@@ -151,14 +166,18 @@ export class Gatherer {
   }
 
   /** Gives each caller what it would have had of a write of its own. */
-  private tell(callers: Caller[], written: Written, first = written): void {
+  private tell({ action, callers }: Parcel, written: Written, first = written): void {
     this.hasFailed ||= written.outcome !== "saved";
     if (callers.length === 1) return callers[0]!(written);
     if (written.outcome === "saved") return callers.forEach((resolve, at) => resolve(partOf(written, at)));
     const behind = { ...successorsOutcome(first, false), write: written.write };
-    callers.forEach((resolve, at) =>
-      resolve({ ...(at === 0 ? first : behind), id: written.id && `${written.id}+${at}` }),
-    );
+    const payloads = payloadsOf(batchIn(action)!);
+    callers.forEach((resolve, place) => {
+      const [own, batch] = [place === 0 ? first : behind, written.id];
+      if (batch === undefined) return resolve(own);
+      const id = { batch, place };
+      resolve(asShare(own, { id, retry: () => this.outlet.retry(dataOf(payloads[place]!), id) }));
+    });
   }
 
   /**
@@ -168,7 +187,7 @@ export class Gatherer {
   private async sendRival(parcel: Parcel, batch: Written): Promise<boolean> {
     [this.isAllowed, this.askAt] = [false, performance.now() + ASK_EVERY_MS];
     await Promise.allSettled(this.direct);
-    if (this.hasFailed || this.writes.isClosed) return (this.tell(parcel.callers, batch), false);
+    if (this.hasFailed || this.writes.isClosed) return (this.tell(parcel, batch), false);
     const alone = await this.outlet.draft(
       dataOf(payloadsOf(batchIn(parcel.action)!)[0]!),
       batch.id,
@@ -176,7 +195,7 @@ export class Gatherer {
     );
     if (alone.outcome === "refused" && alone.reason === "conflict") await this.sendSameBytes();
     else if (alone.outcome === "saved") this.scatter(alone);
-    else return (this.tell(parcel.callers, batch, alone), false);
+    else return (this.tell(parcel, batch, alone), false);
     return true;
   }
 
@@ -192,11 +211,10 @@ export class Gatherer {
         callers: [callers[at]!],
       }));
     this.parcels = this.parcels.flatMap((parcel) => (parcel.mayScatter ? singles(parcel) : parcel));
-    this.tell(this.parcels.shift()!.callers, alone);
+    this.tell(this.parcels.shift()!, alone);
     this.lane = this.nextLane();
     this.lane.lastSaved = { id: parseId(alone.id!, 0), seq: alone.seq };
-    for (const parcel of this.parcels)
-      this.send(parcel, this.outlet.draft(parcel.action, parcel.id, this.lane));
+    for (const parcel of this.parcels) this.send(parcel, this.draft(parcel));
   }
 
   /** A copy of the oldest batch has landed after all, and so may those behind it. */
@@ -207,12 +225,7 @@ export class Gatherer {
     this.lane = this.nextLane();
     // Nothing can land behind a write that was never signed.
     const signed = sent.includes(undefined) ? sent.indexOf(undefined) : sent.length;
-    for (const [at, parcel] of this.parcels.entries()) {
-      const { action, id } = parcel;
-      this.send(
-        parcel,
-        at < signed ? this.outlet.submit(sent[at]!, this.lane) : this.outlet.draft(action, id, this.lane),
-      );
-    }
+    for (const [at, parcel] of this.parcels.entries())
+      this.send(parcel, at < signed ? this.outlet.submit(sent[at]!, this.lane) : this.draft(parcel));
   }
 }

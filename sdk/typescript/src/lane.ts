@@ -41,6 +41,8 @@ export interface Draft {
   reading?: Reading;
   /** Whether it stays out of the outbox, since no later run may send it. */
   isFleeting?: boolean;
+  /** Whether it is a batch that a writer made of single writes. */
+  isGathered?: boolean | undefined;
 }
 
 export interface OpenWrite {

@@ -10,7 +10,7 @@
 import { Backlog, type Turn } from "./backlog.js";
 import { Brakes, isFullHint } from "./brakes.js";
 import { type Clock, settledBy } from "./clock.js";
-import { batchFlaw, batchIn } from "./format/batch.js";
+import { batchFlaw, batchIn, GATHERED } from "./format/batch.js";
 import { decode } from "./format/codec.js";
 import { eraOf } from "./format/decree.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
@@ -551,8 +551,12 @@ export class Writes {
           : null;
       const followsSigning = after !== null && after.signing !== null;
       const hasSpare = followsSigning && hasGivenId(before!);
-      const nonce = (write.nonce =
-        followsSigning || (lane.isWriters && mayHaveRivals(write)) ? this.nextNonce() : undefined);
+      const needsNonce = followsSigning || (lane.isWriters && mayHaveRivals(write));
+      const nonce = (write.nonce = write.draft!.isGathered
+        ? GATHERED
+        : needsNonce
+          ? this.nextNonce()
+          : undefined);
       const signWith = (order: Order) => sign({ ns, id, order, expectSeq, action }, key);
       let spare: Promise<Signed> | undefined;
       write.before = hasSpare ? before : undefined;

@@ -59,7 +59,7 @@ async function outcome(pending: Promise<Written>) {
         seq: written.seq,
         last_seq: written.lastSeq,
         id: written.id,
-        receipt: hex(written.receipt!()),
+        receipt: written.receipt ? hex(written.receipt()) : null,
       }
     : { outcome: written.outcome, reason: written.reason, id: written.id ?? null };
 }

@@ -3,8 +3,8 @@
 use super::piece::{Notice, Piece};
 use crate::client::Client;
 use base64::{Engine, engine::general_purpose::STANDARD};
-use keelway_format::{Action, Entry, NsId, Refusal, SecretKey};
-use keelway_protocol::{Draft, Outcome};
+use keelway_format::{Action, Entry, NsId, Refusal, SecretKey, Seq};
+use keelway_protocol::{Access, Draft, Outcome, Read, ReadError, Start};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -35,14 +35,35 @@ impl DeadLetters {
             if era > 0 {
                 letter["era"] = json!(era);
             }
-            let draft = Draft::shared(self.ns, self.key.clone(), Action::data(letter.to_string())).id(id);
-            match client.send(draft).await.outcome {
-                // An earlier letter had other words for the error.
-                Outcome::Saved(_) | Outcome::Refused(Refusal::Conflict { .. }) => {}
-                outcome => return Err(outcome.to_string()),
-            }
+            self.keep(client, &id, letter.to_string()).await?;
         }
         Ok(())
+    }
+
+    /// Sees to it that the namespace has a letter of this name. A name stays taken once its letter is trimmed, so the next
+    /// letter is named after that one. A key that may not read takes every earlier letter for trimmed.
+    async fn keep(&self, client: &Client, name: &str, letter: String) -> Result<(), String> {
+        let draft = Draft::shared(self.ns, self.key.clone(), Action::data(letter));
+        let read = Read { access: Access::Key(self.key.clone()), ..Read::new(self.ns) };
+        let mut id = name.to_owned();
+        while let Some(at) = number_in(client.send(draft.clone().id(&id).question()).await.outcome)? {
+            match client.look(&read, Start::At(at)).await {
+                Ok(_) => return Ok(()),
+                Err(ReadError::Trimmed { .. } | ReadError::NotReader) => id = format!("{name} after {at}"),
+                Err(error) => return Err(error.to_string()),
+            }
+        }
+        number_in(client.send(draft.id(id)).await.outcome).map(drop)
+    }
+}
+
+/// The number of the letter that has a write's name. It is None if the write only asked, and there is none.
+fn number_in(outcome: Outcome) -> Result<Option<Seq>, String> {
+    match outcome {
+        // An earlier letter may have had other words for the error.
+        Outcome::Saved(at) | Outcome::Refused(Refusal::Conflict { at }) => Ok(Some(at)),
+        Outcome::Refused(Refusal::SeqPassed { .. }) => Ok(None),
+        outcome => Err(outcome.to_string()),
     }
 }
 

@@ -90,7 +90,7 @@ impl Piece {
         !self.entries.is_empty() || matches!(self.notice, Some(Notice::Closed { .. } | Notice::Missed { .. }))
     }
 
-    /// The counts of entries after which it may be cut, in order. No cut lies within a write.
+    /// The counts of entries after which it may be cut, in order. No cut lies within an atomic batch.
     pub fn cuts(&self) -> Vec<usize> {
         (1..self.entries.len()).filter(|count| self.entries[count - 1].ends_write()).collect()
     }

@@ -298,7 +298,7 @@ fn check(requests: Vec<Unchecked>) -> Vec<Checked> {
     for request in &mut checked {
         let Checked::Ask { ask, validity, .. } = request else { continue };
         match &ask.what {
-            What::Write(write) if !write.is_whole() => *validity = Err(Refusal::Malformed),
+            What::Write(write) if !write.is_sendable() => *validity = Err(Refusal::Malformed),
             What::Write(write) if !ask.is_checked => *validity = write.check_form(),
             What::Write(write) => writes.push((&**write, validity)),
             What::Query(asked) if !is_in_scope(asked, ask.asker) => *validity = Err(Refusal::Malformed),

@@ -92,14 +92,12 @@ impl Args {
             fate => return Ok(fate),
         };
         // The batch has that number, or else its first payload alone.
-        let read = Read { access: context.access()?, ..Read::new(ns).from(first).to(first) };
-        let entry =
-            async { context.client()?.read(read).await?.try_next().await.map_err(anyhow::Error::from) };
-        let cannot_tell = |why| Exit::Unknown.because(format!("cannot tell without entry {first}: {why}"));
-        let seq = first + Seq::from(id.place);
-        match entry.await.map_err(cannot_tell)?.and_then(|entry| entry.batch()) {
-            Some(batch) if batch.contains(&seq) => Ok(Fate::Saved(seq)),
-            _ => self.of_write(context, ns, &id.alone().to_string()).await,
+        let author = if self.signer.is_none() { Some(context.signer()?.key) } else { None };
+        let (client, seq) = (context.client()?, first + Seq::from(id.place));
+        match client.last_of_write(ns, context.access()?, author.as_ref(), (id.batch, first)).await {
+            Ok(last) if seq <= last => Ok(Fate::Saved(seq)),
+            Ok(_) => self.of_write(context, ns, &id.alone().to_string()).await,
+            Err(why) => Err(Exit::Unknown.because(format!("cannot tell what entry {first} holds ({why})"))),
         }
     }
 
@@ -256,7 +254,7 @@ async fn search(context: &Context, ns: NsId, id: WriteId, signer: PublicKey) -> 
         let mut may_be_gone = trimmed > 0;
         while let Some(entry) = reader.try_next().await? {
             if is_it(&entry) {
-                return Ok(Ok(Fate::Saved(entry.seq)));
+                return Ok(Ok(Fate::Saved(*entry.span().start())));
             }
             // An automatic ID is not accepted until shortly before its deadline.
             may_be_gone &= deadline.is_none_or(|at| at <= entry.time.plus_ms(limits::DEADLINE_AHEAD_MS));

@@ -4,12 +4,11 @@ use super::{OVERHEAD_BYTES, Open, Writes};
 use crate::api::{Draft, Id};
 use crate::drafted::Drafted;
 use crate::gathering::{Callers, Gathered, Rival};
-use crate::job::Work;
 use crate::link::Link;
-use crate::outcome::Doubt;
+use crate::outcome::{Doubt, Outcome, Written};
 use bytes::Bytes;
 use keelway_format::wire::{Request, Tag};
-use keelway_format::{Action, Body, limits};
+use keelway_format::{Action, limits};
 use keelway_marks::mark;
 use std::time::Duration;
 
@@ -73,45 +72,57 @@ impl Writes {
         if let Callers::Gathered(_, rival) = &self.calls.get(tag)?.what.callers { Some(rival) } else { None }
     }
 
-    /// A gathered batch was turned away. Once all before it are saved, its first payload goes in its place.
+    /// A gathered batch was turned away. Once all before it are saved, its first payload competes for its ID.
     pub(super) fn send_rival(&mut self, link: &mut Link, tag: Tag) {
         self.wait_turn(link, tag, Doubt::NoAnswer, 0);
-        let Some(open) = self.calls.get_mut(tag).map(|call| &mut call.what) else { return };
-        let Some(writer) = open.writer.and_then(|id| self.writers.get(&id)) else { return };
+        let Some(call) = self.calls.get(tag) else { return };
+        let Open { writer, draft: Some(drafted), signed: Some((batch, _)), .. } = &call.what else { return };
+        let Some(writer) = writer.and_then(|id| self.writers.get(&id)) else { return };
         self.allowed.withdraw(link, writer.ns);
-        if writer.open.first() == Some(&tag)
-            && let Callers::Gathered(_, rival) = &mut open.callers
-            && let Some(batch) = open.signed.take()
-        {
+        if writer.open.first() == Some(&tag) {
             mark("protocol.batch-turned-away");
-            let (body, order) = (&batch.0.body, writer.last_saved.into());
-            let first = payloads(&body.action).next().expect("a batch has payloads");
-            let alone = Body { order, ..Body::new(body.ns, body.id, Action::data(first)) };
-            link.run(Work::Sign(vec![(tag, writer.key.clone(), alone)]));
-            *rival = Rival::Sent(batch.into());
+            let first = payloads(&batch.body.action).next().expect("a batch has payloads");
+            let mut alone = drafted.with(Action::data(first));
+            alone.draft.id = Some(batch.body.id.to_string());
+            alone.draft.after = batch.body.order.predecessor().map(|before| before.id);
+            let rival = self.enlist(link, Open::drafted(Callers::Batch(tag), None, alone), call.give_up());
+            self.enter_room(link, rival);
+            self.set_rival(tag, Rival::Sent(rival));
         }
     }
 
-    /// A copy of the batch has landed after all, and is sent again for its receipt.
-    pub(super) fn restore_batch(&mut self, link: &mut Link, tag: Tag) {
-        mark("protocol.turned-away-batch-landed");
-        self.wait_turn(link, tag, Doubt::NoAnswer, 0);
-        if let Some(open) = self.calls.get_mut(tag).map(|call| &mut call.what)
-            && let Callers::Gathered(_, rival) = &mut open.callers
-            && let Rival::Sent(batch) = std::mem::replace(rival, Rival::Lost)
+    /// The rival of this batch has its outcome.
+    pub(super) fn hear_rival(&mut self, link: &mut Link, batch: Tag, written: Written) {
+        self.set_rival(batch, Rival::Lost);
+        match written.outcome {
+            Outcome::Saved(_) => self.scatter(link, batch, written),
+            Outcome::Refused(_) => mark("protocol.turned-away-batch-landed"),
+            _ if self.has_saved_successor(batch) => {}
+            failed => self.finish(link, batch, failed, None),
+        }
+    }
+
+    fn set_rival(&mut self, tag: Tag, to: Rival) {
+        if let Some(Callers::Gathered(_, rival)) = self.calls.get_mut(tag).map(|call| &mut call.what.callers)
         {
-            open.signed = Some(*batch);
+            *rival = to;
         }
     }
 
-    /// The first payload is saved alone. All behind it are drafted again, a write for each payload.
-    pub(super) fn scatter(&mut self, link: &mut Link, tag: Tag) {
-        let Some(call) = self.calls.get_mut(tag) else { return };
-        let (writer, give_up) = (call.what.writer, call.give_up());
-        let mut again = singles(&call.what);
-        call.what.callers = again.remove(0).callers;
-        let mut again = Vec::from_iter(again.into_iter().map(|open| (open, give_up)));
-        for tag in self.cut(writer, tag) {
+    /// Closes the rival of a batch that has ended or is signed afresh.
+    pub(super) fn drop_rival(&mut self, link: &mut Link, callers: &mut Callers) {
+        if let Callers::Gathered(_, rival) = callers
+            && let Rival::Sent(tag) = std::mem::replace(rival, Rival::Unsent)
+        {
+            self.close(link, tag, Outcome::Unknown(Doubt::Stopped), None);
+        }
+    }
+
+    /// The `first` payload is saved alone. All behind it are drafted again, a write for each payload.
+    fn scatter(&mut self, link: &mut Link, batch: Tag, first: Written) {
+        let Some(call) = self.calls.get(batch) else { return };
+        let (writer, mut again) = (call.what.writer, Vec::new());
+        for tag in std::iter::once(batch).chain(self.cut(writer, batch)) {
             let Some(call) = self.calls.remove(tag) else { continue };
             link.send(Request::Cancel { tag });
             self.room.leave(tag, call.what.bytes);
@@ -122,6 +133,13 @@ impl Writes {
                 }
                 _ => again.push((Open { signed: None, ..call.what }, give_up)),
             }
+        }
+        let mut again = again.into_iter();
+        if let (Some((id, writer)), Some((Open { callers, .. }, _))) =
+            (writer.and_then(|id| Some((id, self.writers.get_mut(&id)?))), again.next())
+        {
+            writer.report_saved(link, batch, callers, first);
+            self.stirred.insert(id);
         }
         for (open, give_up) in again {
             let tag = self.enlist(link, open, give_up);

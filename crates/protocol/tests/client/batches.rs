@@ -139,6 +139,38 @@ fn the_lines_before_one_that_is_too_large_are_saved() {
     assert_eq!(world.written(lines.sent[1540].0).outcome, Outcome::NotYet(why));
 }
 
+/// A request that is on its way as the leader changes is declined twice.
+#[test]
+fn a_batchs_second_decline_is_not_taken_for_its_first_lines() {
+    let (mut world, why) = (with_batches(&["bad"]), Decline::NotYet(NotYet::OverSize { max_payload: 10 }));
+    let mut declined = None;
+    world.intercept = Box::new(move |request| {
+        let Request::Write { tag, write } = request else { return None };
+        if write.body.action.payloads().any(|one| one.len() > 10) {
+            declined = Some(*tag).filter(|_| write.body.is_gathered());
+            return Some(vec![Reply::Declined { tag: *tag, why }]);
+        }
+        let again = Reply::Declined { tag: declined.take()?, why };
+        Some(vec![again, Reply::Declined { tag: *tag, why: Decline::Unavailable }])
+    });
+    let mut lines = Lines::warm(&mut world);
+    lines.write(&mut world, 3, 0);
+    lines.write(&mut world, 1, 11);
+    world.run();
+    assert!(writes_sent(&world).contains(&4));
+    assert_eq!(lines.saved(&world), 43);
+}
+
+#[test]
+fn a_batch_without_its_first_entry_is_refused_at_once() {
+    let mut world = with_batches(&["a"]);
+    let id = WriteId::from_text("order", Time(u64::MAX));
+    let write = Body::new(world.ns, id, Action::batch(["a", "b", "c"])).sign(&world.owner).skip(1);
+    let id = world.command(Command::Submit { write, timeout: TIMEOUT });
+    world.run_for(MS);
+    assert_eq!(world.written(id).outcome, Outcome::Refused(Refusal::Malformed));
+}
+
 #[test]
 fn what_is_gathered_has_an_outcome_when_the_client_stops() {
     let mut world = with_batches(&["a"]);

@@ -204,7 +204,7 @@ impl Committee {
             tree
         };
         let root = |s: Subtree| tree(&all[(s.index << s.level) as usize..][..1 << s.level]).root();
-        let writes = all[start..end].chunk_by(|entry, _| !entry.ends_write());
+        let writes = all[start..end].chunk_by(|entry, _| entry.seq < *entry.span().end());
         Arc::new(Page {
             left: tree(&all[..start]),
             runs: writes.map(|entries| Run::of(entries[0].time, [&entries[0].write])).collect(),

@@ -48,7 +48,8 @@ impl Stock {
             Some(last) if (last.frame, last.seqs.last + 1) == (frame, entry.seq) => last.seqs.last += 1,
             _ => self.stretches.push(Stretch { seqs: Gap { first: entry.seq, last: entry.seq }, frame }),
         }
-        self.batches.extend(entry.batch().filter(|_| entry.ends_write()));
+        self.batches
+            .extend(Some(entry.span()).filter(|all| *all.start() < entry.seq && *all.end() == entry.seq));
         leave::keep(&mut self.leave, entry);
     }
 }

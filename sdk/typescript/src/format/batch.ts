@@ -10,6 +10,16 @@ export type Batch = Extract<Payload, { kind: "batch" }>;
 const UNSALTED = "\0".repeat(32) as Hash;
 const LENGTH_BYTES = 4;
 
+/** The nonce of a signing that marks a batch as made of single writes. Consumers may divide such a one. */
+export const GATHERED = 0x6761746865726564n;
+
+/** What a write holds that only asks if a batch has its ID. If so, it is a conflict at the batch's last entry. */
+export const SPAN_QUESTION: Action = {
+  kind: "data",
+  payload: { kind: "hash", hash: UNSALTED },
+  invitation: null,
+};
+
 export const dataOf = (
   bytes: Uint8Array,
   invitation: Extract<Action, { kind: "data" }>["invitation"] = null,
@@ -69,6 +79,7 @@ export function batchFlaw({ count, index, payloads }: Batch): Refusal | undefine
 /** Where a batch's parts are in its write's encoding. */
 export interface BatchLayout {
   count: number;
+  isGathered: boolean;
   /** That of its first payload here. A page or a trim may leave out those before. */
   index: number;
   linkAt: number;
@@ -78,7 +89,7 @@ export interface BatchLayout {
 }
 
 /** Passes over the fields of a batch, and hashes its payloads. */
-export function scanBatch(input: Input): BatchLayout {
+export function scanBatch(input: Input, nonce: bigint | undefined): BatchLayout {
   const { bytes } = input;
   const [count, index, linkAt] = [input.u32(), input.u32(), input.skip(32)];
   const payloadsAt = input.skip(input.u32());
@@ -94,7 +105,14 @@ export function scanBatch(input: Input): BatchLayout {
   }
   if (!rest.isEmpty) throw new DecodeError("a batch has more payloads than it counts");
   const content = hashing(Domain.BatchContent).u32(count).hash(link).digest();
-  return { count, index, linkAt, payloadsAt: isStripped ? -1 : payloadsAt, content };
+  return {
+    count,
+    isGathered: nonce === GATHERED,
+    index,
+    linkAt,
+    payloadsAt: isStripped ? -1 : payloadsAt,
+    content,
+  };
 }
 
 export const batchLeaf = (seq: number, time: number, write: Hash, index: number): Hash =>

@@ -59,10 +59,10 @@ export class Entry {
     }
   }
 
-  /** The numbers of the batch that it was saved in, if it was. They all have one `id`. */
+  /** The numbers of the atomic batch that it was saved in, if it was. They all have one `id`. A gathered write has none. */
   get batch(): { first: number; last: number } | undefined {
     const [first, { batch }] = [this.seq - this.#index, this.#layout];
-    return batch && { first, last: first + batch.count - 1 };
+    return batch && !batch.isGathered ? { first, last: first + batch.count - 1 } : undefined;
   }
 
   get kind(): "data" | "create" | Change["kind"] {
@@ -89,7 +89,8 @@ export class Entry {
 
   /** The write's ID, as in its outcome. */
   get id(): string {
-    return printId(WriteId.read(new Input(this.#bytes, this.#start + 32)));
+    const id = printId(WriteId.read(new Input(this.#bytes, this.#start + 32)));
+    return this.#layout.batch?.isGathered ? `${id}+${this.#index}` : id;
   }
 
   /** The fields of the policy that it sets, whatever its kind. */

@@ -53,9 +53,11 @@ export function scan(input: Input): Layout {
   skipId(input);
   const order = input.choice(4);
   if (order === 1) skipId(input);
+  let nonce: bigint | undefined;
   if (order >= 2) {
     input.at--;
-    Order.read(input);
+    const read = Order.read(input);
+    if (read.kind === "signing") ({ nonce } = read);
   }
   if (input.choice(2)) input.skip(8);
   const actionAt = input.at;
@@ -71,7 +73,7 @@ export function scan(input: Input): Layout {
     if (isStripped) {
       content = hash.read(input);
     } else if (form === 2) {
-      batch = scanBatch(input);
+      batch = scanBatch(input, nonce);
       [content, isStripped] = [batch.content, batch.payloadsAt < 0];
     } else {
       payloadAt = input.skip(input.u32());

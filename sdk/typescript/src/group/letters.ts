@@ -1,11 +1,14 @@
 /** A group's dead-letter namespace, which records all that the group goes past without having dealt with it. */
 
 import type { Piece } from "../app-pieces.js";
+import { isError } from "../app-starts.js";
 import type { Client } from "../client.js";
 import type { Entry } from "../format/page.js";
 import type { Signer } from "../format/write.js";
+import { NO_ENTRY } from "../lane.js";
 import { upTo } from "../lineage.js";
-import { saved } from "../outcome.js";
+import { saved, type Written } from "../outcome.js";
+import { isUnused } from "../writes.js";
 
 /** A longer payload might not fit one letter as JSON text, so it goes as Base64, in parts of the second size. */
 const TEXT_BYTES = 128 << 10;
@@ -45,6 +48,13 @@ function lettersOf({
   }));
 }
 
+/** The number of the letter that has a write's name. It is 0 if the write only asked, and there is none. */
+function numberIn(written: Written): number {
+  if (isUnused(written)) return 0;
+  // An earlier letter may have had other words for the error.
+  return written.outcome === "refused" && written.reason === "conflict" ? written.at : saved(written);
+}
+
 export class DeadLetters {
   constructor(
     private readonly client: Client,
@@ -65,15 +75,31 @@ export class DeadLetters {
    * takes over adds no second one.
    */
   async record({ ns, entries, notice, after }: Piece, error: string): Promise<void> {
-    const { client, group, key } = this;
+    const { group } = this;
     if (ns === this.ns) throw new Error("the group reads its own dead letters");
     for (const letter of [...entries.flatMap(lettersOf), ...(notice ? [notice] : [])]) {
       const era = upTo(after.lineage ?? [], letter.seq).at(-1)?.era ?? after.era ?? 0;
       const id = `${group} ${ns} ${letter.kind} ${letter.seq}@${era} ${"part" in letter ? letter.part : 0}`;
-      const text = JSON.stringify({ ...letter, group, error, era: era || undefined });
-      const written = await client.write(this.ns, text, { key, id });
-      // An earlier letter had other words for the error.
-      if (written.outcome !== "refused" || written.reason !== "conflict") saved(written);
+      await this.keep(id, JSON.stringify({ ...letter, group, error, era: era || undefined }));
     }
+  }
+
+  /**
+   * Sees to it that the namespace has a letter of this name. A name stays taken once its letter is trimmed, so the next
+   * letter is named after that one. A key that may not read takes every earlier letter for trimmed.
+   */
+  private async keep(name: string, text: string): Promise<void> {
+    const { client, ns, key } = this;
+    let id = name;
+    for (let at; (at = numberIn(await client.write(ns, text, { key, id, expectSeq: NO_ENTRY })));) {
+      try {
+        for await (const entry of await client.read(ns, { from: at, to: at, key }))
+          if (entry.seq === at) return;
+      } catch (error) {
+        if (!isError(error, "trimmed", "not_reader")) throw error;
+      }
+      id = `${name} after ${at}`;
+    }
+    numberIn(await client.write(ns, text, { key, id }));
   }
 }
