@@ -78,7 +78,7 @@ export class Catalog {
   }
 
   /** Reads all that is kept, at first and once a trim has passed the read. It keeps the listings that it has had. */
-  async readFromFloor(): Promise<void> {
+  async readFromFloor(lastFloor = 0): Promise<void> {
     const [{ client, ns }, { key, timeoutMs, follow }] = [this, this.options];
     const reader = (this.reader = await client.read(ns, { key, timeoutMs, from: "earliest" }));
     const { seq, era } = parseCursor(reader.cursor(), "the cursor").get(ns)!;
@@ -89,7 +89,12 @@ export class Catalog {
     [this.seq, this.hasGaps, this.failure] = [seq, seq > 0 || era! > 0, undefined];
     [this.era, this.lineage] = [Math.max(this.era, era!), lineageAfter(ORIGINAL, policy)];
     this.listers.owners.skipTo(seq, policy);
-    for await (const entries of reader.batches()) this.take(entries);
+    try {
+      for await (const entries of reader.batches()) this.take(entries);
+    } catch (error) {
+      if (isError(error, "trimmed") && error.floor! > lastFloor) return this.readFromFloor(error.floor);
+      throw error;
+    }
     if (follow) await this.readOn();
   }
 

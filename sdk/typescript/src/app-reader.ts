@@ -282,10 +282,14 @@ export class AppReader implements AsyncIterable<AppBatch> {
     if (failure) throw failure;
     this.meetListed();
     const [pieces, moved] = [[] as Piece[], new Set<string>()];
+    const former = new Map<string, Place | undefined>();
     const add = (piece: Piece) => {
       pieces.push(piece);
       moved.add(piece.ns);
-      for (const [id, place] of placesOf(piece)) this.places.set(id, place);
+      for (const [id, place] of placesOf(piece)) {
+        if (!former.has(id)) former.set(id, this.places.get(id));
+        this.places.set(id, place);
+      }
     };
     const addReady = () => {
       for (const ready of this.ready.values()) ready.forEach(add);
@@ -324,7 +328,12 @@ export class AppReader implements AsyncIterable<AppBatch> {
       }
     }
     addReady();
-    return this.failure && !pieces.some(isWork) ? this.takePieces() : pieces;
+    // If `onError` has closed the reader, the consumer gets none of these.
+    for (const [id, place] of this.isClosed ? former : []) {
+      if (place) this.places.set(id, place);
+      else this.places.delete(id);
+    }
+    return this.isClosed || (this.failure && !pieces.some(isWork)) ? this.takePieces() : pieces;
   }
 
   /** Gives each newly listed namespace a place, and only then moves the catalog's. */

@@ -61,6 +61,7 @@ export class Reader implements AsyncIterable<Entry> {
   private readonly feeds = new Map<string, Feed>();
   /** Whether it waits for more namespaces when it has none left. */
   private staysOpen = false;
+  private hasBegun = false;
   private isClosed = false;
   /** With `latestMs`, how many of its namespace's entries were passed over before the last one given. */
   skipped = 0;
@@ -169,8 +170,12 @@ export class Reader implements AsyncIterable<Entry> {
     }
   }
 
-  /** Text for `resume`, which goes on after the last entry that this reader has given, on any node. */
+  /**
+   * Text for `resume`, which goes on after the last entry that this reader has given, on any node. Before the loop it
+   * says where the loop begins, so a trim then no longer moves the start.
+   */
   cursor(): string {
+    if (!this.hasBegun) for (const feed of this.running) feed.pin();
     return [...this.lines().values()].join("\n");
   }
 
@@ -213,6 +218,7 @@ export class Reader implements AsyncIterable<Entry> {
   }
 
   private async *turns() {
+    this.hasBegun = true;
     try {
       while (!this.isClosed && (this.staysOpen || this.running.size > 0)) {
         const feed = this.rota.next();

@@ -66,6 +66,16 @@ impl Catalog {
 
     /// Reads all that is kept, at first and once a trim has passed the read. It keeps the listings that it has had.
     pub async fn read_from_floor(&mut self, client: &Client) -> Result<(), ReadError> {
+        loop {
+            let before = self.seq;
+            match self.read_kept(client).await {
+                Err(ReadError::Trimmed { .. }) if self.seq > before => {}
+                ended => return ended,
+            }
+        }
+    }
+
+    async fn read_kept(&mut self, client: &Client) -> Result<(), ReadError> {
         let (is_app, read) = (self.is_app, self.read.clone().start(Start::Earliest));
         let first = if is_app { read } else { Read { follow: false, from: Start::Next, ..read } };
         let mut reader = client.read(first).await?;
