@@ -48,7 +48,7 @@ class Sites:
     """Network namespaces a, b and c, joined by packets of 1,500 bytes with a real delay."""
 
     def __init__(self, round_trip, congestion):
-        self.spaces, taps = [], []
+        Placed.sites, self.spaces, taps = self, [], []
         for site in range(4):
             site and LIBC.unshare(NEW_NET) and give_up("cannot make a network namespace")
             self.spaces.append(os.open("/proc/thread-self/ns/net", os.O_RDONLY))
@@ -102,7 +102,7 @@ class Placed(Host):
             self.config.write_text(text.replace("[peers]\n", f'[peers]\ndial_from = "{self.ip}"\n'))
 
     def start(self):
-        with open(self.folder / "node.log", "a") as log, sites.inside(self.site):
+        with open(self.folder / "node.log", "a") as log, self.sites.inside(self.site):
             command = [BIN, "node", "run", "--config", "node.toml"]
             self.child = subprocess.Popen(command, cwd=self.folder, env=self.net.env, stdout=log, stderr=log)
         self.net.children.append(self.child)
@@ -131,7 +131,7 @@ def apart(net, node, work):
         far.send(await work(client))
         os._exit(0)
 
-    with sites.inside(node.site):
+    with node.sites.inside(node.site):
         multiprocessing.get_context("fork").Process(target=lambda: asyncio.run(run()), daemon=True).start()
     far.close()
     return near.recv
