@@ -7,6 +7,6 @@ A model that tested the fixes to groups found it. Two apps kept their places in 
 
 [The fix for trimmed catalogs](trimmed-catalog-drops-namespaces.md) took every place that it was given for one of the app's.
 
-A group now reads an unlisted namespace only if its own log has a place there. Workers of 0.5.0 copied foreign places into that log, so a group forgets those as it begins. A cursor is trusted only if it has this catalog's mark and no other. So a file that two apps share, or one of 0.5.0 in its first run, still misses a lot whose listing is gone. Both jobs of a shared file must be upgraded together.
+A group now reads an unlisted namespace only if its own log has a place there. Workers of 0.5.0 copied foreign places into that log, so a group forgets those as it begins. A reader outside a group keeps a note for each lot under an ID that names its catalog, so two apps can share a file. Only a file of 0.5.0, in its first run, misses a lot whose listing is gone. Both jobs of a shared file must be upgraded together.
 
-The test is `test_places_of_another_app_are_left_alone` in `conformance/test_starts.py`, for all three clients.
+The test is `test_places_of_another_app_are_left_alone` in `conformance/test_starts.py`, for all three clients. `test_jobs_that_share_their_cursors_each_get_just_their_own` trims the listings under a shared file.

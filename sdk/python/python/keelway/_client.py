@@ -443,8 +443,8 @@ class Client(_Operations):
         end, and `wait` waits for the namespace to be created. `resume` is a cursor, or the `Path` of a
         saved one; if it has a place in this namespace, that replaces `start`.
 
-        Entries from before the time `since` are passed over. With `latest`, a follow gives only the newest
-        data entry, at most once in so many seconds.
+        Entries from before the time `since` are passed over, unless `resume` has a place. With `latest`, a
+        follow gives only the newest data entry, at most once in so many seconds.
 
         Several namespaces are opened together and read as `merge` does, with its `on_error`."""
         return Reader(
