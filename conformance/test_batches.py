@@ -240,7 +240,7 @@ def test_a_worker_that_rejects_an_entry_gets_none_of_its_batch(network: Network,
     assert [letter["seq"] for letter in letters(network, dead)] == [last + 3, last + 4, last + 5]
 
 
-def test_a_seek_does_not_divide_a_batch(network: Network, connect: Connect) -> None:
+def test_no_place_divides_a_batch(network: Network, connect: Connect) -> None:
     client = connect()
     app = client.create("app")
     ns = client.call("in_app", app, what="create", name="orders")["ns"]
@@ -253,6 +253,11 @@ def test_a_seek_does_not_divide_a_batch(network: Network, connect: Connect) -> N
     assert [seek(first + n) for n in range(-1, 3)] == [{}, {"error": "refused"}, {"error": "refused"}, {}]
     network.cli("ns", "trim", ns, "--below", str(first + 1))
     assert [seek(first + 1), seek(first)] == [{"error": "refused"}, {}]
+
+    # Places that a worker keeps itself are edited with no seek.
+    taken = work(client, app, places=[f"{ns}:{first + 1}"])
+    assert (taken["entries"], taken["held"]) == ([], [f"{ns}:{first + 2}"])
+    assert work(client, app, places=[f"{ns}:{first}"])["entries"] == [f"{ns}:{first + n}" for n in (1, 2, 3)]
 
 
 def test_a_named_batch_that_a_trim_has_cut_keeps_its_number(network: Network) -> None:

@@ -104,6 +104,39 @@ def test_a_replayed_entry_gets_a_new_letter_once_its_last_is_trimmed(
         client.call("at", dead, ALICE, what="trim", keys=[], point=letter["seq"] + 1, era=None)
 
 
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "kept"])
+@pytest.mark.parametrize("replays", [True, False], ids=["replayed", "accepted"])
+def test_a_letter_that_a_recovery_has_lost_holds_its_namespace(
+    network: Network, connect: Connect, is_lost: bool, replays: bool
+) -> None:
+    client = connect()
+    [lot], house, dead = create_lots(network, 1), client.create("house"), client.create("dead")
+    fill(client, lot, [b"bad", b"bid"])
+    client.call("join", house, group="g", lease_ms=LONG_LEASE_MS, places=[])
+    client.send(op="leave")
+    group = network.cli("pipe", "--app", house, "--group", "g", "--lag")[0]["group"]
+    early = network.back_up(lot, house, dead, group)
+    stored: dict[str, str] = {}
+
+    def run(worker: Client) -> Json:
+        taken = work(worker, house, dead_letter=dead, tries=1, places=[*stored.values()])
+        stored.update({cursor[:64]: cursor for cursor in taken["cursors"]})
+        return taken
+
+    assert len(run(client)["notices"]) == 1
+    network.recover(early if is_lost else network.back_up(lot, house, dead, group))
+    for ns in house, lot, dead, group:
+        network.cli("ns", "resume", ns)
+    client = connect()
+    for _ in range(2):
+        assert run(client)["held"] == [f"{lot}:3"] * is_lost
+    stored[lot] = f"{lot}:{1 if replays else 3}@1"
+    client.write(lot, b"later")
+    for _ in range(2):
+        assert run(client)["held"] == []
+    assert [letter["seq"] for letter in letters(network, dead)] == [2] * (replays or not is_lost)
+
+
 def test_nothing_is_skipped_without_its_letter(network: Network, connect: Connect) -> None:
     client = connect()
     [lot], house, dead = create_lots(network, 1), client.create("house"), client.create("dead")

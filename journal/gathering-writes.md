@@ -39,7 +39,34 @@ With that left out, the seeded test in `protocol/tests/client/batches.rs` finds 
 At first each gathered line printed its batch's ID. On real nodes, `fate` then called a line saved that was not in the log, because only the first payload had landed. A retry of a saved line was refused as a conflict, which tells a program to write it again.
 A line's ID now has its place, as in `auto-…+7`, and a retry reads the entry under the batch's ID. `bugs/scripts/gathered-lines-share-an-id.py` guards that.
 
-Two costs remain. A key that may not read cannot retry a gathered line by its ID once the batch's ID is taken. TypeScript does not gather with an outbox, which would lack a batch's lines while its first payload is tried alone.
+TypeScript does not gather with an outbox, which would lack a batch's lines while its first payload is tried alone.
+
+## Telling it from an atomic batch
+
+In 0.6.0 the log could not tell a gathered batch from one that a program had asked for, so one bad line [buried all the others](bugs/one-bad-order-buries-gathered-ones.md).
+
+| Option | Verdict |
+|---|---|
+| A new kind of payload | It would end every reader of 0.6.0 |
+| Any batch with an automatic ID and a nonce | TypeScript's `writeBatch` has both, so stored atomic batches would become divisible |
+| **A fixed nonce** | Chosen. The nonce only tells the batch from its first payload alone, so it never had to be random |
+
+## A retry that reads nothing
+
+A retry must learn, with proof, whether the batch or its first payload took the ID. Reading the entry fails for a plain writer, and [after a trim](bugs/gathered-write-forgotten-at-once.md). None of these options was timed, since only their answers differ.
+
+| Option | Verdict |
+|---|---|
+| Do not gather for keys that cannot read | A trim still defeats it, and shippers are just such keys |
+| Send a write that waits for the batch's signing | `predecessor_missing` is only a node's word, and a close hides it |
+| Give batches short deadlines, and never send a payload in their place | A retry by a client of 0.6.0 would still take the ID, and later lines would be called saved |
+| Put the batch's hash and the line's in the printed ID | It alone would notice other content. But a client of 0.6.0 takes such an ID for a name, and saves the line twice |
+| A row for each gathered line | It gives up much of what batches save, and changes what members store |
+| **Ask for the span** | Chosen. Members already file each batch's length beside its ID, for as long as the ID |
+
+The question is data whose hash is all zeros. No payload has that hash, so a leader of 0.6.0 calls it malformed and never puts it in a block, and no follower can judge it otherwise than its leader. It works for the IDs that 0.6.0 printed too.
+
+One difference from a single write remains. A retry that cannot read its own entry is told its number even if it was given other content.
 
 ## Figures
 

@@ -350,6 +350,8 @@ impl AppReader {
     fn part(&mut self, place: Cursor) -> Box<Part> {
         let mut part = Part::new(self.shared.clone(), place, self.leeways.remove(&place.ns), self.resumed);
         part.is_listed = self.catalog.lists(place.ns);
+        let letters = self.shared.rules.dead_letters.as_ref();
+        part.letter = letters.and_then(|letters| self.places.get(notes::letter_id(letters.ns, place.ns)));
         let is_told =
             || self.places.get(notes::closed_id(place.ns)).is_some_and(|note| notes::is_told(&note, &place));
         if self.shared.rules.closes.is_some() && !is_told() {

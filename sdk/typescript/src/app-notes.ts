@@ -30,8 +30,13 @@ export const leewayIn = (note: Place, place: Place): Leeway | undefined =>
     ? { older: 0, asOf: { time: Math.floor(note.seq / 2), hasLast: note.seq % 2 === 1, isLate: true } }
     : undefined;
 
+const inShareOf = (ns: string, words: string) => id(words).slice(0, 62) + ns.slice(62);
+
 /** That of the note which says that a namespace's close has been told. It is in that namespace's share. */
-export const closedId = (ns: string): string => id(`keelway closed ${ns}`).slice(0, 62) + ns.slice(62);
+export const closedId = (ns: string): string => inShareOf(ns, `keelway closed ${ns}`);
+
+/** That of the note whose number is a namespace's last letter in the namespace `dead`. It is in the same share. */
+export const letterId = (dead: string, ns: string): string => inShareOf(ns, `keelway letter ${dead} ${ns}`);
 
 /** A recovery, or a seek to an earlier place, has the close told again. */
 export const isTold = (note: Place | undefined, place: Place): boolean =>

@@ -37,6 +37,8 @@ export interface Piece {
   after: Place;
   /** Whether the consumer is done with the namespace's close after this. */
   tellsClose?: boolean;
+  /** The note of the namespace's last dead letter, with its ID. It is stored with the place. */
+  letter?: [string, Place] | undefined;
   /** How often its first write, or its notice, has been rejected by itself. */
   tries?: number | undefined;
 }
@@ -53,21 +55,19 @@ export const cutsOf = ({ entries }: Piece): number[] =>
 
 /** Its first entries, and the rest. */
 export function cutAt(piece: Piece, count: number): [Piece, Piece] {
-  const { ns, entries, page, after } = piece;
+  const { ns, entries, page, after, letter } = piece;
   const { seq } = entries[count - 1]!;
   const lineage = after.lineage && upTo(after.lineage, seq);
   const between = { seq, root: toHex(page!.rootAt(seq)), era: after.era, lineage };
   return [
     { ...piece, entries: entries.slice(0, count), after: between },
-    { ns, entries: entries.slice(count), page, before: between, after },
+    { ns, entries: entries.slice(count), page, before: between, after, letter },
   ];
 }
 
 /** The places that it moves. */
-export const placesOf = ({ ns, after, tellsClose }: Piece): [string, Place][] =>
-  tellsClose
-    ? [
-        [ns, after],
-        [closedId(ns), markAt(after.seq, after.era)],
-      ]
-    : [[ns, after]];
+export function placesOf({ ns, after, tellsClose, letter }: Piece): [string, Place][] {
+  const places: [string, Place][] = [[ns, after]];
+  if (tellsClose) places.push([closedId(ns), markAt(after.seq, after.era)]);
+  return letter ? [...places, letter] : places;
+}

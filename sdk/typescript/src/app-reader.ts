@@ -25,7 +25,7 @@ import {
 import type { Stamp } from "./closing-bounds.js";
 import { Feed, type Place, printPlace } from "./feed.js";
 import type { Entry } from "./format/page.js";
-import type { DeadLetters } from "./group/letters.js";
+import type { DeadLetters, Noted } from "./group/letters.js";
 import { ReadError } from "./outcome.js";
 import { Rota } from "./rota.js";
 
@@ -41,7 +41,14 @@ const REPORTED_TRY = 5;
 const REVISIT_MS = { each: 5000, between: 20 };
 /** The same for those that the node has no room to follow. Each visit asks for a follow, and failing that reads to the head. */
 const POLL_MS = { each: 1000, between: 1 };
-const CAN_PASS: ReadError["code"][] = ["no_namespace", "not_reader", "foreign", "frozen", ...NO_ANSWER];
+const CAN_PASS: ReadError["code"][] = [
+  "no_namespace",
+  "not_reader",
+  "foreign",
+  "frozen",
+  "held",
+  ...NO_ANSWER,
+];
 
 /** Verified entries of one or more namespaces, each in its own order. A first read that has none to give begins with an empty one. */
 export interface AppBatch {
@@ -67,7 +74,7 @@ export interface Plan {
 }
 
 /** One namespace's read. */
-interface Part {
+interface Part extends Noted {
   feed?: Feed | undefined;
   hasStarted?: boolean;
   timer?: ReturnType<typeof setTimeout>;
@@ -75,6 +82,8 @@ interface Part {
   leeway: Leeway | undefined;
   /** Whether a trim has passed the start, within its leeway. */
   seeksFloor?: boolean;
+  /** Whether it starts with what a trim has left of an atomic batch. */
+  startsAtCut?: boolean;
   hasLeft?: boolean;
   /** Whether this visit is a plain read, because the node has no room for a follow. */
   polls?: boolean;
@@ -284,6 +293,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const [pieces, moved] = [[] as Piece[], new Set<string>()];
     const former = new Map<string, Place | undefined>();
     const add = (piece: Piece) => {
+      piece.letter = this.parts.get(piece.ns)?.letter;
       pieces.push(piece);
       moved.add(piece.ns);
       for (const [id, place] of placesOf(piece)) {
@@ -308,9 +318,14 @@ export class AppReader implements AsyncIterable<AppBatch> {
         const [before, batch] = [feed.place, feed.next()];
         if (batch) {
           // A feed from `earliest` may move until its first entry.
-          const floor = batch.entries[0]!.seq;
+          const [first] = batch.entries as [Entry];
+          const floor = first.seq;
           if (part.seeksFloor && part.leeway && floor - 1 > part.leeway.older)
             throw new ReadError("trimmed", ns, { floor });
+          if (this.plan.rules && first.before > 0 && first.batch && !part.startsAtCut) {
+            void this.checkStart(part, first);
+            continue;
+          }
           // A first read's time may not have come yet, and its places do not say so.
           const { since } = this.plan;
           if (since) batch.entries = batch.entries.filter(({ time }) => time >= since);
@@ -371,6 +386,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
   private replace(ns: string): Part {
     const place = this.places.get(ns)!;
     const part: Part = { failures: 0, leeway: place.root ? undefined : this.leeways.get(ns) };
+    part.letter = this.plan.rules?.deadLetters?.noteIn(this.places, ns);
     if (this.closesSince !== undefined && !isTold(this.places.get(closedId(ns)), place))
       part.close = { kind: "open", dueAt: 0 };
     this.drop(ns);
@@ -419,7 +435,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const seq = piece.entries[0]?.seq ?? piece.after.seq;
     let [error, isPast] = [rejected ?? "the entries were trimmed", rejected === undefined];
     if (deadLetters && tries >= lastTry)
-      isPast = await deadLetters.record(piece, error).then(
+      isPast = await deadLetters.record(part, piece, error).then(
         () => true,
         (why: Error) => ((error += `, and no dead letter could be written: ${why.message}`), false),
       );
@@ -509,6 +525,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const [{ looks, plan }, { leeway }, place] = [this, part, this.placeOf(ns)];
     this.running.add(part);
     try {
+      if (part.letter) await this.checkLetters(ns, part, place);
       await this.catalog.listers.admit(looks, ns, place, this.catalog.lists(ns));
       const mayRest = (!plan.follow || part.polls) && !part.close && place.era! >= (this.resumed?.era ?? 0);
       if (mayRest && (await looks.isLevel(ns, place)))
@@ -549,6 +566,33 @@ export class AppReader implements AsyncIterable<AppBatch> {
       this.hasBegun(ns, part);
     } catch (error) {
       if (this.running.has(part)) this.failed(ns, part, error as Error);
+    }
+  }
+
+  /** A worker's own place may have been put inside an atomic batch. The read starts again if a trim did that. */
+  private async checkStart(part: Part, first: Entry): Promise<void> {
+    const { ns, seq } = first;
+    this.stop(part);
+    this.running.add(part);
+    try {
+      const why = await this.looks.whyNotFrom(first);
+      if (!this.running.has(part)) return;
+      if (!why) return await this.start(ns, Object.assign(part, { startsAtCut: true }));
+      this.stop(part);
+      this.report(new ReadError("held", ns, { at: seq, why }), false);
+      this.rota.wake();
+    } catch (error) {
+      if (this.running.has(part)) this.failed(ns, part, error as Error);
+    }
+  }
+
+  private async checkLetters(ns: string, part: Part, place: Place): Promise<void> {
+    try {
+      await this.plan.rules!.deadLetters!.checkNote(part, ns, place);
+    } catch (held) {
+      // Nothing can be tried again in a namespace that has left.
+      const error = await this.looks.check(ns, place).catch((error: unknown) => error);
+      throw error instanceof ReadError && this.catalog.hasLeft(error) ? error : held;
     }
   }
 

@@ -133,6 +133,20 @@ export class Looks {
     return next.value?.[0];
   }
 
+  /**
+   * Says what to do instead, if a worker that went on with this entry would get part of an atomic batch. What a trim has
+   * left of one is all that anybody can get.
+   */
+  async whyNotFrom({ ns, seq, batch }: Entry): Promise<string | undefined> {
+    if (!batch || batch.first === seq) return undefined;
+    const page = await this.page(ns, seq - 1).catch((error: unknown) => {
+      if (!isError(error, "trimmed")) throw error;
+    });
+    if (!page) return undefined;
+    const [before, after] = [batch.first - 1, batch.last].map((seq) => printPlace(ns, bare(seq, page.era)));
+    return `entries ${batch.first} to ${batch.last} are one atomic batch: give ${after} to pass over it, or ${before} to get all of it`;
+  }
+
   /** The entry before where `last` or `next` was at a time. */
   async seqAsOf(ns: string, { time, hasLast, isLate }: AsOf): Promise<number> {
     let [least, most, isKept] = [0, (await this.page(ns)).head.size, false];

@@ -1,10 +1,13 @@
 //! A group's dead-letter namespace, which records all that the group goes past without having dealt with it.
+//!
+//! A recovery can lose a letter and keep its entry. So each namespace's place comes with a note of its last letter.
 
+use super::notes;
 use super::piece::{Notice, Piece};
 use crate::client::Client;
 use base64::{Engine, engine::general_purpose::STANDARD};
-use keelway_format::{Action, Entry, NsId, Refusal, SecretKey, Seq};
-use keelway_protocol::{Access, Draft, Outcome, Read, ReadError, Start};
+use keelway_format::{Action, Entry, Era, NsId, Refusal, SecretKey, Seq};
+use keelway_protocol::{Access, Cursor, Draft, Outcome, Read, ReadError, Start, Written};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -19,9 +22,51 @@ pub(crate) struct DeadLetters {
 }
 
 impl DeadLetters {
+    /// Fails if a recovery may have lost letters for the entries up to `place`. A seek to a plain number accepts that.
+    /// Otherwise it brings their `note` into the present era.
+    pub async fn check(
+        &self,
+        client: &Client,
+        note: &mut Option<Cursor>,
+        place: Cursor,
+    ) -> Result<(), ReadError> {
+        let era = client.trust().era(self.ns);
+        let Some(note) = note.as_mut().filter(|note| note.seq > 0 && note.era < era) else { return Ok(()) };
+        match client.look(&self.read(), Start::After(Cursor::bare(self.ns, note.seq, note.era))).await {
+            Ok(_) | Err(ReadError::Trimmed { .. }) => {}
+            Err(ReadError::Diverged { .. } | ReadError::NotReader) if place.root.is_none() => note.seq = 0,
+            Err(ReadError::Diverged { .. } | ReadError::NotReader) => {
+                let error = format!(
+                    "a recovery of {} may have lost dead letters for the entries up to there: seek to an earlier number \
+                     to try them again, or to {} to go on without them",
+                    self.ns,
+                    Cursor::bare(place.ns, place.seq, place.era)
+                );
+                return Err(ReadError::Held { seq: place.seq, error });
+            }
+            Err(why) => {
+                let error =
+                    format!("its dead letters in {} cannot be checked after a recovery: {why}", self.ns);
+                return Err(ReadError::Held { seq: place.seq, error });
+            }
+        }
+        note.era = era;
+        Ok(())
+    }
+
+    fn read(&self) -> Read {
+        Read { access: Access::Key(self.key.clone()), ..Read::new(self.ns) }
+    }
+
     /// Records a piece's entries or its notice, in order. Each letter is named for what it records, so that a worker
-    /// which takes over adds no second one.
-    pub async fn record(&self, client: &Client, piece: &Piece, error: &str) -> Result<(), String> {
+    /// which takes over adds no second one. The `note` moves to the last.
+    pub async fn record(
+        &self,
+        client: &Client,
+        note: &mut Option<Cursor>,
+        piece: &Piece,
+        error: &str,
+    ) -> Result<(), String> {
         if piece.ns() == self.ns {
             return Err("the group reads its own dead letters".into());
         }
@@ -35,34 +80,40 @@ impl DeadLetters {
             if era > 0 {
                 letter["era"] = json!(era);
             }
-            self.keep(client, &id, letter.to_string()).await?;
+            let (era, seq) = self.keep(client, &id, letter.to_string()).await?;
+            // The answer has told the client of any recovery, which the new note must not hide.
+            self.check(client, note, piece.before).await.map_err(|why| why.to_string())?;
+            let (era, seq) = note.map_or((era, seq), |note| (era, seq).max((note.era, note.seq)));
+            *note = Some(Cursor { era, ..Cursor::mark(notes::letter_id(self.ns, piece.ns()), seq) });
         }
         Ok(())
     }
 
     /// Sees to it that the namespace has a letter of this name. A name stays taken once its letter is trimmed, so the next
     /// letter is named after that one. A key that may not read takes every earlier letter for trimmed.
-    async fn keep(&self, client: &Client, name: &str, letter: String) -> Result<(), String> {
+    async fn keep(&self, client: &Client, name: &str, letter: String) -> Result<(Era, Seq), String> {
         let draft = Draft::shared(self.ns, self.key.clone(), Action::data(letter));
-        let read = Read { access: Access::Key(self.key.clone()), ..Read::new(self.ns) };
         let mut id = name.to_owned();
-        while let Some(at) = number_in(client.send(draft.clone().id(&id).question()).await.outcome)? {
-            match client.look(&read, Start::At(at)).await {
-                Ok(_) => return Ok(()),
+        loop {
+            let asked = client.send(draft.clone().id(&id).question()).await;
+            if let Outcome::Refused(Refusal::SeqPassed { .. }) = asked.outcome {
+                return number_in(&client.send(draft.id(id)).await);
+            }
+            let (era, at) = number_in(&asked)?;
+            match client.look(&self.read(), Start::At(at)).await {
+                Ok(_) => return Ok((era, at)),
                 Err(ReadError::Trimmed { .. } | ReadError::NotReader) => id = format!("{name} after {at}"),
                 Err(error) => return Err(error.to_string()),
             }
         }
-        number_in(client.send(draft.id(id)).await.outcome).map(drop)
     }
 }
 
-/// The number of the letter that has a write's name. It is None if the write only asked, and there is none.
-fn number_in(outcome: Outcome) -> Result<Option<Seq>, String> {
-    match outcome {
+/// The number of the letter that has a write's name.
+fn number_in(written: &Written) -> Result<(Era, Seq), String> {
+    match written.outcome {
         // An earlier letter may have had other words for the error.
-        Outcome::Saved(at) | Outcome::Refused(Refusal::Conflict { at }) => Ok(Some(at)),
-        Outcome::Refused(Refusal::SeqPassed { .. }) => Ok(None),
+        Outcome::Saved(at) | Outcome::Refused(Refusal::Conflict { at }) => Ok((written.era(), at)),
         outcome => Err(outcome.to_string()),
     }
 }

@@ -50,7 +50,16 @@ pub(super) fn leeway(note: &Cursor, place: &Cursor) -> Option<Leeway> {
 
 /// That of the note which says that a namespace's close has been told. It is in that namespace's share.
 pub(super) fn closed_id(ns: NsId) -> NsId {
-    let mut id = id(format!("keelway closed {ns}"));
+    in_share_of(ns, format!("keelway closed {ns}"))
+}
+
+/// That of the note whose number is a namespace's last letter in the namespace `dead`. It is in the same share.
+pub(super) fn letter_id(dead: NsId, ns: NsId) -> NsId {
+    in_share_of(ns, format!("keelway letter {dead} {ns}"))
+}
+
+fn in_share_of(ns: NsId, words: String) -> NsId {
+    let mut id = id(words);
     id.0[31] = ns.0[31];
     id
 }

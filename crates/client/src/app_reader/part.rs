@@ -57,6 +57,13 @@ pub(crate) struct Rules {
     pub closes: Option<Time>,
 }
 
+impl Rules {
+    /// A plain reader has no tries.
+    fn is_workers(&self) -> bool {
+        self.tries > 0
+    }
+}
+
 /// What all the parts of one reader have in common.
 pub(super) struct Shared {
     pub client: Client,
@@ -112,6 +119,8 @@ enum Hold {
     Missed(Piece),
     /// It has turned out to have a backlog, and must first go to that lane.
     Backlog,
+    /// It is part of an atomic batch, so the place must be moved.
+    Partial(ReadError),
 }
 
 pub(super) struct Part {
@@ -134,6 +143,8 @@ pub(super) struct Part {
     /// Whether this visit is a plain read, because the node has no room for a follow.
     polls: bool,
     pub close: Close,
+    /// The note of its last dead letter.
+    pub letter: Option<Cursor>,
     hold: Option<Box<Hold>>,
     /// How often the next write has been rejected.
     tries: u32,
@@ -157,6 +168,7 @@ impl Part {
             has_left: false,
             polls: false,
             close: Close::Done,
+            letter: None,
             hold: None,
             tries: 0,
         })
@@ -188,10 +200,11 @@ impl Part {
 
     /// Each step comes with whether there is a backlog after it. There is none if only that has changed.
     pub async fn step(mut self: Box<Self>) -> Option<((Option<Step>, bool), Box<Self>)> {
-        let step = self.next_step().await?;
-        if let Some(Ok(piece)) = &step
+        let mut step = self.next_step().await?;
+        if let Some(Ok(piece)) = &mut step
             && piece.ns() == self.ns()
         {
+            piece.letter = self.letter;
             (self.place, self.leeway) = (piece.after, Leeway::Older(0));
             self.is_over |= piece.after.is_mark();
             if piece.tells_close {
@@ -258,6 +271,10 @@ impl Part {
             Hold::Rejected(piece, error) => (piece, error, true),
             Hold::Missed(piece) => (piece, "the entries were trimmed".into(), false),
             Hold::Backlog => return None,
+            Hold::Partial(error) => {
+                self.is_over = true;
+                return Some(Err((self.ns(), error)));
+            }
             Hold::Waiting(piece) => {
                 tokio::time::sleep(doubled(REJECTED, piece.tries - 1)).await;
                 if piece.notice.is_some() {
@@ -273,7 +290,9 @@ impl Part {
         piece.tries = piece.tries.saturating_add(1);
         let last_try = if is_rejected { rules.tries } else { 1 };
         let recorded = match &rules.dead_letters {
-            Some(letters) if piece.tries >= last_try => Some(letters.record(client, &piece, &error).await),
+            Some(letters) if piece.tries >= last_try => {
+                Some(letters.record(client, &mut self.letter, &piece, &error).await)
+            }
             _ => None,
         };
         match recorded {
@@ -345,7 +364,7 @@ impl Part {
             if size.is_some()
                 && let Some(piece) = poll_fn(|cx| self.poll_piece(cx)).await?
             {
-                return Ok(Some(piece));
+                return self.unless_partial(piece).await;
             }
             match self.close {
                 // The last entries came after the read had begun.
@@ -356,6 +375,18 @@ impl Part {
                 _ => return Ok(None),
             }
         }
+    }
+
+    /// A worker's own place may have been put inside an atomic batch.
+    async fn unless_partial(&mut self, piece: Box<Piece>) -> Result<Option<Box<Piece>>, ReadError> {
+        if let Some(first) = piece.entries.first().filter(|first| first.write.body.action.index() > 0)
+            && self.shared.rules.is_workers()
+            && let Some(error) = Box::pin(self.shared.client.why_not_from(&self.read(), first)).await?
+        {
+            self.hold = Some(Hold::Partial(ReadError::Held { seq: first.seq, error }).into());
+            return Ok(None);
+        }
+        Ok(Some(piece))
     }
 
     fn poll_piece(&mut self, cx: &mut Context) -> Poll<Result<Option<Box<Piece>>, ReadError>> {
@@ -395,7 +426,14 @@ impl Part {
 
     /// Opens the read, unless that has nothing to give. It gives a piece if no entry is there to bring its start to the consumer.
     async fn begin(&mut self) -> Result<Option<Box<Piece>>, ReadError> {
-        let Shared { client, read, listers, .. } = &*self.shared;
+        let Shared { client, read, listers, rules, .. } = &*self.shared;
+        if let (Some(letters), Some(_)) = (&rules.dead_letters, self.letter)
+            && let Err(held) = Box::pin(letters.check(client, &mut self.letter, self.place)).await
+        {
+            // Nothing can be tried again in a namespace that has left.
+            let looked = Box::pin(client.look(&self.read(), Start::After(self.place))).await;
+            return Err(looked.err().filter(|error| has_left(error, self.is_listed)).unwrap_or(held));
+        }
         if listers.counts(self.place.ns) == Some(false) {
             return Err(Box::pin(listers.refusal(client, self.place, self.is_listed, &read.access)).await);
         } else if self.is_level().await? {

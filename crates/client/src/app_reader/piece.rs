@@ -1,8 +1,9 @@
 //! What one namespace adds to a batch, and how that is cut when a worker rejects it.
 
 use super::{AppBatch, notes};
+use crate::client::Client;
 use keelway_format::{Entry, NsId, Page, Seq, Time};
-use keelway_protocol::{Batch, Cursor, Lineage, Place};
+use keelway_protocol::{Batch, Cursor, Lineage, Place, Read, ReadError, Start};
 use serde::Serialize;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -53,6 +54,8 @@ pub(crate) struct Piece {
     pub after: Cursor,
     /// Whether the consumer is done with the namespace's close after this.
     pub tells_close: bool,
+    /// The note of the namespace's last dead letter, which is stored with the place.
+    pub letter: Option<Cursor>,
     pub weight: usize,
     /// How often its first write, or its notice, has been rejected by itself.
     pub tries: u32,
@@ -62,8 +65,8 @@ pub(crate) struct Piece {
 impl Piece {
     /// It moves a place, and gives nothing.
     pub fn between(before: Cursor, after: Cursor) -> Self {
-        let (entries, notice, tells_close, weight, tries, proof) = Default::default();
-        Self { entries, notice, before, after, tells_close, weight, tries, proof }
+        let (entries, notice, tells_close, letter, weight, tries, proof) = Default::default();
+        Self { entries, notice, before, after, tells_close, letter, weight, tries, proof }
     }
 
     pub fn of_batch(before: Cursor, batch: Batch, after: Cursor) -> Self {
@@ -102,8 +105,8 @@ impl Piece {
         let mut place = Place::new(self.after);
         place.descend(*lineage);
         place.advance(page, entries[0].seq - 1);
-        let (before, proof) = (place.cursor(), self.proof.clone());
-        Self { entries, proof, ..Self::between(before, std::mem::replace(&mut self.after, before)) }
+        let (before, proof, letter) = (place.cursor(), self.proof.clone(), self.letter);
+        Self { entries, proof, letter, ..Self::between(before, std::mem::replace(&mut self.after, before)) }
     }
 
     /// Forgets the entries, which are read again. A notice is kept.
@@ -113,7 +116,26 @@ impl Piece {
 
     /// The cursors that it moves.
     pub fn cursors(&self) -> impl Iterator<Item = Cursor> + use<> {
-        std::iter::once(self.after).chain(self.tells_close.then(|| notes::closed(self.after)))
+        std::iter::once(self.after)
+            .chain(self.tells_close.then(|| notes::closed(self.after)))
+            .chain(self.letter)
+    }
+}
+
+impl Client {
+    /// Says what to do instead, if a worker that went on with `next` would get part of an atomic batch. What a trim has
+    /// left of one is all that anybody can get.
+    pub(crate) async fn why_not_from(&self, read: &Read, next: &Entry) -> Result<Option<String>, ReadError> {
+        let Some(batch) = next.batch().filter(|all| *all.start() < next.seq) else { return Ok(None) };
+        let (head, _) = match self.look(read, Start::At(next.seq - 1)).await {
+            Err(ReadError::Trimmed { .. }) => return Ok(None),
+            looked => looked?,
+        };
+        let ((first, last), era) = (batch.into_inner(), head.certificate.statement.era());
+        let [before, after] = [first - 1, last].map(|seq| Cursor::bare(read.ns, seq, era));
+        Ok(Some(format!(
+            "entries {first} to {last} are one atomic batch: give {after} to pass over it, or {before} to get all of it"
+        )))
     }
 }
 

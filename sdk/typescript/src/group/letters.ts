@@ -1,13 +1,19 @@
-/** A group's dead-letter namespace, which records all that the group goes past without having dealt with it. */
+/**
+ * A group's dead-letter namespace, which records all that the group goes past without having dealt with it.
+ *
+ * A recovery can lose a letter and keep its entry. So each namespace's place comes with a note of its last letter.
+ */
 
+import { letterId } from "../app-notes.js";
 import type { Piece } from "../app-pieces.js";
-import { isError } from "../app-starts.js";
+import { bare, isError, markAt } from "../app-starts.js";
 import type { Client } from "../client.js";
+import { type Place, printPlace } from "../feed.js";
 import type { Entry } from "../format/page.js";
 import type { Signer } from "../format/write.js";
 import { NO_ENTRY } from "../lane.js";
 import { upTo } from "../lineage.js";
-import { saved, type Written } from "../outcome.js";
+import { ReadError, saved, type Written } from "../outcome.js";
 import { isUnused } from "../writes.js";
 
 /** A longer payload might not fit one letter as JSON text, so it goes as Base64, in parts of the second size. */
@@ -48,12 +54,12 @@ function lettersOf({
   }));
 }
 
-/** The number of the letter that has a write's name. It is 0 if the write only asked, and there is none. */
-function numberIn(written: Written): number {
-  if (isUnused(written)) return 0;
-  // An earlier letter may have had other words for the error.
-  return written.outcome === "refused" && written.reason === "conflict" ? written.at : saved(written);
-}
+/** The number of the letter that has a write's name. An earlier letter may have had other words for the error. */
+const numberIn = (written: Written): number =>
+  written.outcome === "refused" && written.reason === "conflict" ? written.at : saved(written);
+
+/** Whatever keeps the note of one namespace's last letter. */
+export type Noted = Pick<Piece, "letter">;
 
 export class DeadLetters {
   constructor(
@@ -70,36 +76,79 @@ export class DeadLetters {
       throw new TypeError("the dead-letter namespace does not exist: create it");
   }
 
+  /** The note of a namespace's last letter, if it is among these places. */
+  noteIn(places: Map<string, Place>, ns: string): Noted["letter"] {
+    const id = letterId(this.ns, ns);
+    return places.has(id) ? [id, places.get(id)!] : undefined;
+  }
+
+  /**
+   * Throws if a recovery may have lost letters for the entries up to `place`. A seek to a plain number accepts that.
+   * Otherwise it brings their note into the present era.
+   */
+  async checkNote(noted: Noted, ns: string, place: Place): Promise<void> {
+    const [[id, note] = [], era] = [noted.letter, this.client.knownEra(this.ns)];
+    if (!note?.seq || (note.era ?? 0) >= era) return;
+    const held = (why: string) => new ReadError("held", ns, { at: place.seq, why });
+    let { seq } = note;
+    try {
+      await this.look({ resume: printPlace(this.ns, bare(seq, note.era)), to: seq + 1 });
+    } catch (error) {
+      if (!(error instanceof ReadError) || error.code === "stopped") throw error;
+      if (!["trimmed", "diverged", "not_reader"].includes(error.code))
+        throw held(`its dead letters cannot be checked after a recovery: ${error.message}`);
+      if (error.code !== "trimmed" && place.root) {
+        const cure = `seek to an earlier number to try them again, or to ${printPlace(ns, bare(place.seq, place.era))} to go on without them`;
+        throw held(
+          `a recovery of ${this.ns} may have lost dead letters for the entries up to there: ${cure}`,
+        );
+      }
+      if (error.code !== "trimmed") seq = 0;
+    }
+    noted.letter = [id!, markAt(seq, era)];
+  }
+
   /**
    * Records a piece's entries or its notice, in order. Each letter is named for what it records, so that a worker which
-   * takes over adds no second one.
+   * takes over adds no second one. The note moves to the last.
    */
-  async record({ ns, entries, notice, after }: Piece, error: string): Promise<void> {
+  async record(noted: Noted, { ns, entries, notice, before, after }: Piece, error: string): Promise<void> {
     const { group } = this;
     if (ns === this.ns) throw new Error("the group reads its own dead letters");
     for (const letter of [...entries.flatMap(lettersOf), ...(notice ? [notice] : [])]) {
       const era = upTo(after.lineage ?? [], letter.seq).at(-1)?.era ?? after.era ?? 0;
       const id = `${group} ${ns} ${letter.kind} ${letter.seq}@${era} ${"part" in letter ? letter.part : 0}`;
-      await this.keep(id, JSON.stringify({ ...letter, group, error, era: era || undefined }));
+      const seq = await this.keep(id, JSON.stringify({ ...letter, group, error, era: era || undefined }));
+      const present = this.client.knownEra(this.ns);
+      // The answer has told the client of any recovery, which the new note must not hide.
+      await this.checkNote(noted, ns, before);
+      noted.letter = [letterId(this.ns, ns), markAt(Math.max(seq, noted.letter?.[1].seq ?? 0), present)];
     }
   }
 
   /**
-   * Sees to it that the namespace has a letter of this name. A name stays taken once its letter is trimmed, so the next
-   * letter is named after that one. A key that may not read takes every earlier letter for trimmed.
+   * Sees to it that the namespace has a letter of this name, and gives its number. A name stays taken once its letter is
+   * trimmed, so the next letter is named after that one. A key that may not read takes every earlier letter for trimmed.
    */
-  private async keep(name: string, text: string): Promise<void> {
+  private async keep(name: string, text: string): Promise<number> {
     const { client, ns, key } = this;
-    let id = name;
-    for (let at; (at = numberIn(await client.write(ns, text, { key, id, expectSeq: NO_ENTRY })));) {
+    for (let id = name; ;) {
+      const asked = await client.write(ns, text, { key, id, expectSeq: NO_ENTRY });
+      if (isUnused(asked)) return numberIn(await client.write(ns, text, { key, id }));
+      const at = numberIn(asked);
       try {
-        for await (const entry of await client.read(ns, { from: at, to: at, key }))
-          if (entry.seq === at) return;
+        await this.look({ from: at, to: at });
+        return at;
       } catch (error) {
         if (!isError(error, "trimmed", "not_reader")) throw error;
       }
       id = `${name} after ${at}`;
     }
-    numberIn(await client.write(ns, text, { key, id }));
+  }
+
+  private async look(range: { from?: number; resume?: string; to: number }): Promise<void> {
+    const reader = await this.client.read(this.ns, { ...range, key: this.key });
+    await reader.batches().next();
+    reader.close();
   }
 }

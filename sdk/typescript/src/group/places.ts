@@ -89,12 +89,6 @@ export async function lagOf(log: GroupLog, catalog: Catalog, looks: Looks): Prom
   return lag;
 }
 
-const isKept = (looks: Looks, ns: string, seq: number): Promise<boolean> =>
-  looks.page(ns, seq).then(
-    () => true,
-    (error: unknown) => (isError(error, "trimmed") ? false : Promise.reject(error as Error)),
-  );
-
 /** Nothing moves unless the group can go on from each place. A number without an era is one of era 0. */
 export async function seek(
   log: GroupLog,
@@ -111,14 +105,9 @@ export async function seek(
       if (place.seq > head.size) throw refusal(`its log ends at entry ${head.size}`);
       if (place.era! > era) throw refusal(`it is in era ${era}, and has had no era ${place.era}`);
       if (place.isAhead) place = bare(place.seq, place.era);
-      const batch = head.size > 0 ? (await looks.check(ns, place))?.batch : undefined;
-      // What a trim has left of a batch is all that anybody can get.
-      if (batch && batch.first <= place.seq && (await isKept(looks, ns, place.seq))) {
-        const [before, after] = [batch.first - 1, batch.last].map((seq) => printPlace(ns, bare(seq, era)));
-        throw refusal(
-          `entries ${batch.first} to ${batch.last} are one atomic batch: give ${after} to pass over it, or ${before} to get all of it`,
-        );
-      }
+      const next = head.size > 0 ? await looks.check(ns, place) : undefined;
+      const why = next && (await looks.whyNotFrom(next));
+      if (why) throw refusal(why);
       return [printPlace(ns, { ...place, era })];
     } catch (error) {
       if (error instanceof ReadError && catalog.hasLeft(error)) return [];
