@@ -13,7 +13,7 @@
 //! - `streams` keeps those pages in order and with no gap, across any change of relay, member or leader.
 //! - `returns` takes a reader that comes back to its cursor.
 //! - `fills` brings followers what they lack, from the `recent` pages and their `slices`, once a member allows it.
-//! - `arrears` completes the stream of a reader that was revoked during or just after a change of members.
+//! - `arrears` completes the stream of a reader that was revoked while its follow was being granted again.
 
 mod abandoned;
 mod api;
@@ -95,6 +95,7 @@ pub struct Gateway {
     limits: Limits,
     sessions: Sessions,
     abandoned: abandoned::Abandoned,
+    bequests: arrears::Bequests,
     routes: Routes,
     /// The routes that may be holding writes.
     holding: BTreeSet<Prefix>,
@@ -124,6 +125,7 @@ impl Gateway {
             limits,
             sessions,
             abandoned: Default::default(),
+            bequests: Default::default(),
             routes,
             holding,
             parked: 0,
@@ -242,7 +244,8 @@ impl Gateway {
             What::Query(asked) => asked.query != Query::Follow,
         };
         let is_unwelcome = gives_way && self.would_crowd_out(session, committee, (0, 0));
-        let open = Open::new(ask, order, committee);
+        let mut open = Open::new(ask, order, committee);
+        self.bequests.hand_to(&mut open, cx.now);
         if let Some((other, tag)) = open.follower().and_then(|_| self.sessions.displaced_by(session)) {
             self.cancel(other, tag);
             self.out.counters.busy_answers += 1;
@@ -665,6 +668,7 @@ impl Gateway {
             self.cut_arrears_short(ns, call.0);
             return true;
         }
+        self.bequests.keep(open, cx.now);
         if open.brings_entries() {
             self.out.trace.ended(Stage::GatewayRange, open.ask.came_at, cx.now);
         }
@@ -724,14 +728,7 @@ impl Gateway {
 
     /// Sends requests again because their member has changed, which may cut a follow's stream short.
     fn move_on(&mut self, calls: Vec<Call>, cx: Context<'_>) {
-        for call in &calls {
-            if let Some(open) =
-                self.sessions.get_mut(*call).filter(|open| open.is_granted && open.token().is_some())
-                && let Some(had) = self.follows.streams.cursor(open.ask.ns())
-            {
-                open.arrears.get_or_insert_default().begin_gap(had);
-            }
-        }
+        self.begin_gaps(&calls, Seq::MAX);
         self.resend(calls, cx);
     }
 

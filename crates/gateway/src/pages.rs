@@ -286,6 +286,8 @@ impl Gateway {
         if !terms.is_public && rule("core.follows_end_with_tokens") {
             let latest = if rule("gateway.follows_end_at_a_doubtful_time") { terms.latest } else { time };
             let expired = self.follows.expired(ns, time, latest);
+            // The stream may have counted this page, which they do not get.
+            self.begin_gaps(&expired, page.left.size());
             self.resend(expired, cx);
         }
     }

@@ -153,13 +153,23 @@ fn it_does_so_though_no_entry_came_while_the_challenge_held() {
     });
 }
 
-/// A live reader is revoked just after a bid, and perhaps just after a handover.
-fn is_revoked_in_a_doubt(member: usize, hands_over: bool) -> Verdict {
+/// A live reader is revoked just after a bid, and perhaps just after a handover or the lapse of its challenge.
+fn is_revoked_in_a_doubt(member: usize, hands_over: bool, lapses: bool) -> Verdict {
     let mut stage = in_doubt(member)?;
+    let pass_lapse = |stage: &mut Stage, by_ms| {
+        let span = ms(600_000 - stage.time().0 % 600_000 + by_ms);
+        stage.run_for(span)
+    };
+    if lapses {
+        pass_lapse(&mut stage, 598_000)?;
+    }
     let (key, ns, user) = (stage.new_key(), stage.app.ns, stage.via(B));
     stage.change(Change::Grant { role: Role::Reader, keys: vec![key.public()] })?;
     let reader = follow(&mut stage, D, &key);
     stage.run_for(ms(1_000))?;
+    if lapses {
+        pass_lapse(&mut stage, 200)?;
+    }
     stage.tell("whatever D asks from now on comes after the revocation");
     [A, B].into_iter().for_each(|node| stage.cut_one_way(Party::Node(D), Party::Node(node)));
     if hands_over {
@@ -176,8 +186,21 @@ fn is_revoked_in_a_doubt(member: usize, hands_over: bool) -> Verdict {
 
 #[test]
 fn a_reader_that_answered_a_challenge_gets_every_entry_before_its_revocation() {
-    holds_at_each_member(|member| is_revoked_in_a_doubt(member, false));
-    needs_at_each_member("core.challenges_outlast_a_term", "it gets every earlier entry", |member| {
-        is_revoked_in_a_doubt(member, true)
+    holds_at_each_member(|member| is_revoked_in_a_doubt(member, false, false));
+    holds_at_each_member(|member| is_revoked_in_a_doubt(member, true, false));
+    // A gateway of 0.6.0 relies on the next leader to take the same answers.
+    keelway_marks::without_rule("gateway.arrears_outlast_a_decline", || {
+        needs_at_each_member("core.challenges_outlast_a_term", "it gets every earlier entry", |member| {
+            is_revoked_in_a_doubt(member, true, false)
+        })
     });
+}
+
+#[test]
+fn it_gets_them_too_if_its_challenge_has_just_lapsed() {
+    for hands_over in [false, true] {
+        needs_at_each_member("gateway.arrears_outlast_a_decline", "it gets every earlier entry", |member| {
+            is_revoked_in_a_doubt(member, hands_over, true)
+        });
+    }
 }
