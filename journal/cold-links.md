@@ -33,4 +33,4 @@ Clients' connections are left as they are. With a round trip of 1 ms, six runs h
 | Packets of 9,000 bytes, one in 1,000 lost | 127, 155, 163 | 292, 1,353, 1,887 |
 
 BBR holds a connection to four packets for 200 ms every 10 s, to measure its round trip. With ordinary packets that delayed batches by up to 260 ms, and with the largest by about 25. It also finds a doubled rate late.
-CUBIC has neither pause, but cannot carry an auction over a link that loses packets. Neither is right for all, and a program without privileges may not be allowed to choose. So the node leaves it alone.
+CUBIC has neither pause, but cannot carry an auction over a link that loses packets. Neither is right for all, and a program without privileges may not be allowed to choose. So the node leaves it alone, and [adds connections](braids.md) where packets are lost.
