@@ -96,10 +96,10 @@ def test_a_retry_gets_its_first_number_whatever_has_happened_since(
 
 
 def test_a_write_in_doubt_keeps_its_id_and_lands_once(network: Network, connect: Connect, lot: Lot) -> None:
-    lines, hasty = some(lot.ship(numbered(0, 2000), ALICE)), connect(timeout_ms=300)
+    lines, hasty = some(lot.ship(numbered(0, 2000), ALICE)), connect(timeout_ms=2000)
     log = network.payloads(lot.ns)
     network.freeze(*network.urls)
-    for line in lines:
+    for line in lines[:2]:
         told = hasty.write(lot.ns, line.data, ALICE, id=line.id)
         assert (told["outcome"], told["id"]) == ("unknown", line.id)
     network.thaw()

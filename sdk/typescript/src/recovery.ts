@@ -2,8 +2,6 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { batchIn, payloadsOf } from "./format/batch.js";
-import { decode } from "./format/codec.js";
-import { Write } from "./format/types.js";
 import { payloadOf, split } from "./format/write.js";
 import type { Written } from "./outcome.js";
 import type { Session } from "./session.js";
@@ -19,30 +17,21 @@ export interface Recovered {
   written: Promise<Written>;
 }
 
-function open(bytes: Uint8Array): Write[] {
-  try {
-    return split(bytes).map((part) => decode(Write, part));
-  } catch {
-    return [];
-  }
-}
-
 export function recover(
   { writes, parts }: Session,
   outbox: Outbox,
   all: Left[],
   timeoutMs: number,
 ): Recovered[] {
-  const opened = all.map((left) => ({ ...left, entries: open(left.write) }));
   // Automatic IDs keep a writer's order by themselves. Names need its lane.
-  const named = opened.filter(({ entries }) => {
+  const named = all.filter(({ entries }) => {
     const order = entries.at(-1)?.order;
     return order?.kind === "signing" || (order?.kind === "after" && order.id.kind === "named");
   });
   const lanes = new Map(named.map(({ lane }) => [lane, writes.lane()]));
   /** The lanes with a write so far that cannot be read. No spare may pass that. */
   const holed = new Set<string>();
-  return opened.map(({ name, lane, write, entries, isSettled }) => {
+  return all.map(({ name, lane, write, entries, isSettled }) => {
     const kept = { name, stored: Promise.resolve() };
     if (!entries[0]) {
       // The run that stored it may have sent it whole.

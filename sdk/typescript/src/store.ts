@@ -6,6 +6,7 @@ import { decode, type Hash } from "./format/codec.js";
 import { Write } from "./format/types.js";
 import { printId, signedAs, split } from "./format/write.js";
 import type { Outcome } from "./outcome.js";
+import { openStored } from "./stored.js";
 
 /** Bytes under names. `keelway/browser` and `keelway/node` each have one. */
 export interface Store {
@@ -53,6 +54,8 @@ export interface Left {
   name: string;
   lane: string;
   write: Uint8Array;
+  /** What that holds. It is empty if the copy is damaged. */
+  entries: Write[];
   /** False if its writer was still at work in another tab or process, so that an earlier write may have been missed. */
   isSettled: boolean;
 }
@@ -162,9 +165,10 @@ export class Outbox {
     }
     const now = new Set(read.size > 0 ? await list() : []);
     const growing = new Set([...now].filter((name) => !read.has(name)).map(laneOf));
-    return Array.from(read, ([name, write]) => {
-      const lane = laneOf(name);
-      return { name, lane, write, isSettled: now.has(name) && !growing.has(lane) };
-    });
+    const open = async ([name, write]: [string, Uint8Array]) => {
+      const [lane, entries] = [laneOf(name), await openStored(write)];
+      return { name, lane, write, entries, isSettled: now.has(name) && !growing.has(lane) };
+    };
+    return Promise.all(Array.from(read, open));
   }
 }

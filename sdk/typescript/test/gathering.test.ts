@@ -3,6 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Client, Key, saved, type Writer, type Written } from "keelway";
+import { batchIn } from "../src/format/batch.js";
+import { decode } from "../src/format/codec.js";
+import { Write } from "../src/format/types.js";
 import { client, gateway, numbers, texts } from "./network.js";
 
 const isGathered = ({ id }: Written) => id?.includes("+") ?? false;
@@ -46,11 +49,12 @@ test("an entry has the ID that its gathered write was told", async (t) => {
 });
 
 for (const isLost of [false, true])
-  test(`submit gives a gathered write its own number, if its batch is ${isLost ? "lost" : "saved"}`, async (t) => {
+  test(`submit gives a gathered write its own number, if its batch ${isLost ? "is replaced" : "lands"}`, async (t) => {
     let isFailing = false;
     const url = await gateway(t, {
       request(request, answer) {
-        if (!isFailing || request.kind !== "write") return [request];
+        if (!isFailing || request.kind !== "write" || !batchIn(decode(Write, request.write).action))
+          return [request];
         answer({ kind: "declined", tag: request.tag, why: { kind: "not_yet", why: { kind: "disk_full" } } });
         return [];
       },
@@ -67,10 +71,7 @@ for (const isLost of [false, true])
     for (const [at, written] of failed.entries()) {
       // A retry by its ID saves the first payload alone, in place of the batch.
       if (isLost && at === first) saved(await bus.write(ns, String(at), { id: written.id! }));
-      const again = written.write
-        ? await bus.submit(written.write)
-        : await bus.write(ns, String(at), { id: written.id });
-      assert.equal(saved(again), last + 1 + at);
+      assert.equal(saved(await bus.submit(written.write!)), last + 1 + at);
     }
     assert.deepEqual(await texts(bus.read(ns, { from: last + 1 })), numbers(100));
   });

@@ -110,3 +110,20 @@ test("a worker's records stay out of the outbox", async (t) => {
   for await (const { entries } of await bus.join("g", { ns })) assert.equal(entries.length, 1);
   assert.ok(stored.length > 0 && !stored.some((write) => write.includes('"op":')));
 });
+
+test("a stored write with any bit changed is unknown, and has no data", async (t) => {
+  const [values, damaged] = [new Map<string, Uint8Array>(), new Map<string, Uint8Array>()];
+  const ns = await (await client(t)).create(t.name);
+  const bus = await client(t, { store: memoryStore(values) });
+  const pending = [bus.write(ns, "bid"), bus.writeBatch(ns, ["debit", "credit"], { id: "payment" })];
+  bus.close();
+  await Promise.all(pending);
+  assert.equal(values.size, 2);
+  for (const [name, bytes] of values)
+    for (const [at, byte] of bytes.entries())
+      damaged.set(`${name}${at}`, bytes.with(at, byte ^ (1 << (at % 8))));
+  const next = await client(t, { store: memoryStore(new Map(damaged)) });
+  assert.equal(next.recovered.length, damaged.size);
+  for (const { data, batch, written } of next.recovered)
+    assert.deepEqual([data, batch, (await written).outcome], [undefined, undefined, "unknown"]);
+});
