@@ -83,6 +83,12 @@ pub enum Error {
          that plan again, or add --after FILE. Each steward who signed it has a copy in KEELWAY_HOME/plans"
     )]
     Unfinished(Era),
+    /// With the hashes of their writes.
+    #[error(
+        "a backup or node shows changes to the roster whose signers have since been replaced, and nothing proves that \
+         they were saved. Ask the holders of the present keys. Then add --repeat ID or --never-saved ID for each"
+    )]
+    Unproved(Vec<(keelway_format::Hash, keelway_roster::Record)>),
     #[error("committee {0} has a leader, so no decree may replace it")]
     Certifies(Prefix),
     #[error(

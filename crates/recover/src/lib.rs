@@ -23,7 +23,9 @@ pub use error::{Doubts, Error, Named, Stopped};
 pub use frames::FileError;
 pub use holdings::{Range, holdings};
 pub use network::{Endurance, Network};
-pub use plan::{Earlier, Findings, Options, PassedOver, Plan, Tail, Taken, Totals, Unsettled, is_plan, plan};
+pub use plan::{
+    Earlier, Findings, Options, PassedOver, Plan, Rulings, Tail, Taken, Totals, Unsettled, is_plan, plan,
+};
 pub use seed::{Piece, SeedPart};
 pub use unapplied::{Committed, Unapplied, UnfiledHeads};
 

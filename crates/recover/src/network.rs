@@ -7,7 +7,7 @@ use keelway_format::{
     Decline, Decreed, Directory, Entry, Era, Handover, Hash, NodeInfo, NsId, Prefix, PublicKey, SecretKey,
     Verdict, Write,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// The most that one node may show of the roster's lasting entries. That is about 250,000 of them.
@@ -231,15 +231,14 @@ impl<N: Network> Caller<'_, N> {
         Ok(())
     }
 
-    /// The entries that [must last](keelway_roster::Record::lasts) in these nodes' copies of the roster, unchecked.
-    /// `see` is shown each with the key of a node that holds it.
+    /// Shows `see` the entries that [must last](keelway_roster::Record::lasts) in these nodes' copies of the roster,
+    /// unchecked, each with the key of a node that holds it.
     pub fn lasting(
         &mut self,
         nodes: &[&NodeInfo],
         mut see: impl FnMut(PublicKey, &Entry),
-    ) -> Result<Vec<Entry>, Error> {
-        let (mut found, mut places, mut counts) =
-            (BTreeMap::new(), vec![None; nodes.len()], vec![0; nodes.len()]);
+    ) -> Result<(), Error> {
+        let (mut places, mut counts) = (vec![None; nodes.len()], vec![0; nodes.len()]);
         let openings = nodes.iter().map(|node| (*node, Step::Lasting { after: 0 })).collect();
         let silent = self.converse(openings, |at, answer| {
             let Answer::Lasting(page) = answer else { return Ok(Next::Unfit) };
@@ -249,11 +248,10 @@ impl<N: Network> Caller<'_, N> {
             }
             let after = page.last().map(|last| last.seq);
             page.iter().for_each(|entry| see(nodes[at].key, entry));
-            found.extend(page.into_iter().map(|entry| (crate::hash("keelway lasting", &entry), entry)));
             Ok(page_on(&mut places[at], after, Step::Lasting { after: after.unwrap_or(0) }))
         })?;
         match silent.is_empty() {
-            true => Ok(found.into_values().collect()),
+            true => Ok(()),
             false => Err(Error::Silent(named(silent.into_iter().map(|at| nodes[at])))),
         }
     }

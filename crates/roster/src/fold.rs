@@ -159,7 +159,7 @@ impl Roster {
     }
 
     /// Whether it would count in the next entry, and change something.
-    pub fn is_news(&self, Lasting { author, time, record, .. }: &Lasting) -> bool {
+    pub fn is_news(&self, Lasting { author, time, record, needs_stewards }: &Lasting) -> bool {
         match (record, *author) {
             _ if record.since() > self.version() => false,
             (Record::Version(version), _) => *version > self.version(),
@@ -170,6 +170,12 @@ impl Roster {
                 if self.withdrawals.get(&(*key, signer)) >= Some(through.max(time)) =>
             {
                 false
+            }
+            // A recovered roster may have lost the operator too, whose tickets count again once it is admitted.
+            (Record::Withdrawal { .. }, Author::Key(_))
+                if *needs_stewards && self.version() >= crate::version::V0_7 =>
+            {
+                true
             }
             (_, Author::Key(signer)) => self.check(signer, record).is_ok(),
             (_, Author::Owners) => false,

@@ -50,6 +50,7 @@ pub struct PlanInputs {
     /// Nodes whose URLs the stewards give.
     pub at: Vec<usize>,
     pub heir: Option<usize>,
+    pub rulings: recover::Rulings,
 }
 
 /// A plan that the steward has yet to read.
@@ -112,6 +113,7 @@ pub trait Scene {
                 never_applied: inputs.never_applied,
                 plans: inputs.plans,
             },
+            rulings: inputs.rulings,
             spread: &in_turn,
         };
         let files = inputs.backups.into_iter().map(|kwb| (kwb.name, Cursor::new(kwb.bytes))).collect();

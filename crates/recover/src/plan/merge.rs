@@ -9,6 +9,7 @@ mod splice;
 
 pub(super) use sites::Sites;
 
+use super::lasting::{Sightings, Source};
 use super::revocations::{Lost, Revocations, vouched_for};
 use super::succession::Account;
 use crate::backup::check::{Checker, Fault};
@@ -170,21 +171,27 @@ impl<R: Read + Seek> Backups<R> {
         Ok(keelway_log::repeats(&lost, saved))
     }
 
-    /// The roster's entries that must last, in any copy of it or any node's notes. They are not checked.
-    pub fn rosters_lasting(&mut self) -> Result<Vec<Entry>, Error> {
-        let noted =
-            self.notes().filter_map(|note| if let Note::Lasting(entry) = note { Some(entry) } else { None });
-        let mut found =
-            Vec::from_iter(noted.filter(|_| rule("recover.backups_show_lasting_records")).cloned());
+    /// Shows `sightings` the roster's entries in every copy of it and in every node's notes.
+    pub fn show_lasting(&mut self, sightings: &mut Sightings) -> Result<(), Error> {
+        for (at, reader) in self.readers.iter().enumerate() {
+            for note in reader.notes.iter().filter(|_| rule("recover.backups_show_lasting_records")) {
+                if let Note::Lasting(entry) = note {
+                    sightings.see(Source::Backup(at), entry);
+                }
+            }
+        }
         for (at, copy) in self.ahead.get(&self.network).cloned().unwrap_or_default() {
             self.read_past_gaps(at, &copy, |data| {
                 if let Data::Entries(entries) = data {
-                    let entries = entries.open().unwrap_or_default().into_iter();
-                    found.extend(entries.filter(|entry| keelway_roster::Lasting::of(entry).is_some()));
+                    entries
+                        .open()
+                        .iter()
+                        .flatten()
+                        .for_each(|entry| sightings.see(Source::Backup(at), entry));
                 }
             })?;
         }
-        Ok(found)
+        Ok(())
     }
 
     fn read_rights(&mut self, at: usize, copy: &Copy, into: &mut Revocations) -> Result<(), Error> {

@@ -17,6 +17,7 @@ mod succession;
 pub use earlier::Earlier;
 pub use file::{Plan, is_plan};
 pub(crate) use inquest::led;
+pub use lasting::Rulings;
 pub use merge::{PassedOver, Tail, Taken, Totals};
 pub(crate) use revocations::is_repeated;
 
@@ -26,8 +27,11 @@ use crate::network::{Caller, Held, Network, Patience, named};
 use crate::seed_file::Sources;
 use earlier::Proofs;
 use inquest::Inquest;
-use keelway_format::{Action, Decree, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits};
+use keelway_format::{
+    Action, Author, Decree, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits,
+};
 use keelway_marks::rule;
+use lasting::{Sightings, Source};
 use merge::Backups;
 use roster::RosterCopy;
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +59,7 @@ pub struct Options<'a> {
     /// Committees to replace although a majority of their members answers with data.
     pub replace: Vec<Prefix>,
     pub earlier: Earlier,
+    pub rulings: Rulings,
     /// What the steward's own client has heard of changes of stewards.
     pub stewards: Vec<keelway_format::Stewardship>,
     /// The node that takes every seat if none that the roster lists can. It is one of `urls`.
@@ -73,6 +78,8 @@ pub struct Findings {
     /// The nodes that are named lost, and answer.
     pub answering_lost: Named,
     pub unsettled: Vec<Unsettled>,
+    /// The roster's lasting records that it cannot take again, as it lacks their operators or nodes.
+    pub unrepeated: Vec<keelway_roster::Record>,
     /// How many lost committees the decree has no room for. The next plan takes them.
     pub postponed: usize,
     /// The lost committees that it leaves out because no node at their namespaces' sites can take a seat, with those sites.
@@ -150,25 +157,23 @@ pub fn plan(
     let committees = decree::committees(&directory, &harmed, &pins, &sites);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
-    let mut aware_heirs = BTreeSet::new();
+    let (mut sightings, mut unrepeated) = (Sightings::new(&saved_entries, directory.network()), Vec::new());
     let (roster, rotations) = if is_roster_lost {
         let own = options.stewards.into_iter().map(|told| Account { creation: None, told });
         let accounts = Vec::from_iter(backups.accounts().chain(own));
         let rotations = succession::lacking(&saved_entries, &accounts, &inquest, &directory);
         let entries = [&saved_entries[..], &rotations].concat();
         let revocations = backups.rosters_revocations(&entries)?;
-        let mut found = backups.rosters_lasting()?;
+        backups.show_lasting(&mut sightings)?;
         if rule("recover.nodes_show_lasting_records") {
-            let see =
-                |node, entry: &_| aware_heirs.extend(lasting::heir_in(entry).filter(|heir| *heir == node));
-            found.extend(caller.lasting(&Vec::from_iter(inquest.answering().map(|(node, _)| node)), see)?);
+            let nodes = Vec::from_iter(inquest.answering().map(|(node, _)| node));
+            caller.lasting(&nodes, |node, entry| sightings.see(Source::Node(node), entry))?;
         }
         let (mut roster, stewards) =
             (RosterCopy::new(&entries, &directory), lasting::stewards_since(&saved.stewards, &rotations));
         options.earlier.carry_over(&mut roster, &directory);
-        for entry in lasting::lacking(&entries, found, directory.network()) {
-            roster.repeat(lasting::repeat(&entry, &stewards, &roster.fold), &directory);
-        }
+        unrepeated =
+            sightings.repeat_in(&mut roster, (&stewards, &revocations), &options.rulings, &directory)?;
         roster.repeat(revocations.into_iter().map(Action::change), &directory);
         (roster, rotations)
     } else {
@@ -192,6 +197,15 @@ pub fn plan(
     concerned.extend(replaced.flat_map(|seat| &seat.incoming).map(|member| member.node));
     // A data folder runs under one key at a time, and the key that answers or is named lost speaks for the others.
     inquest.heirs = inquest::heirs_in(&roster.fold);
+    let aware_heirs = sightings.aware_heirs();
+    for (heir, (former, signer)) in &aware_heirs {
+        // The roster cannot repeat the change of key of a node that it has lost too.
+        let is_its_operators =
+            inquest.nodes.get(former).is_some_and(|node| Author::Key(node.operator) == *signer);
+        if is_its_operators && !roster.fold.nodes.contains_key(former) {
+            inquest.heirs.entry(*former).or_insert(*heir);
+        }
+    }
     let accounted = Vec::from_iter(inquest.surveys.keys().chain(&lost).copied());
     let rotated = inquest.heirs.iter().flat_map(|(former, heir)| [*former, *heir]);
     let idle = rotated.filter(|key| concerned.contains(key) && !inquest.surveys.contains_key(key));
@@ -220,7 +234,7 @@ pub fn plan(
     listed.nodes.retain(|key, _| {
         !is_roster_lost
             || saved.fold.nodes.contains_key(key)
-            || aware_heirs.contains(key)
+            || aware_heirs.contains_key(key)
             || !rule("recover.heirs_must_know_themselves")
     });
     let unseated = decree::seat(
@@ -274,6 +288,7 @@ pub fn plan(
             taken,
             answering_lost: inquest.name(answering_lost),
             unsettled,
+            unrepeated,
             postponed,
             unseated,
             strangers,

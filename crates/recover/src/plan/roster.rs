@@ -85,6 +85,10 @@ impl RosterCopy {
         }
     }
 
+    pub fn has_revoked(&self, key: &PublicKey) -> bool {
+        self.revoked.contains(key)
+    }
+
     /// The decrees that it holds. The first for an era is the one that counts.
     pub fn decrees(&self) -> impl Iterator<Item = Decree> {
         self.decrees.iter().filter_map(|proof| Decree::of(&proof.write))

@@ -232,6 +232,7 @@ pub fn options() -> Options<'static> {
         now: Time(1000),
         replace,
         earlier,
+        rulings: Default::default(),
         spread: &in_turn,
     }
 }

@@ -1,14 +1,15 @@
 //! `keelway recover`
 
+use super::stewards::deed;
 use super::{backup, plans, unjudged};
 use crate::files::{self, Output};
 use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Result, ensure};
 use keelway_client::{Client, Trust};
-use keelway_format::{Era, Prefix};
+use keelway_format::{Era, Hash, Prefix};
 use keelway_ops::recovery::{self, Sockets};
 use keelway_recover::{
-    Earlier, Error, FileError, Findings, Named, Options, PassedOver, Plan, Tail, Totals, Unsettled,
+    Earlier, Error, FileError, Findings, Named, Options, PassedOver, Plan, Rulings, Tail, Totals, Unsettled,
 };
 use serde_json::json;
 use std::io::{BufWriter, Write};
@@ -52,6 +53,12 @@ pub struct PlanArgs {
     /// The era of an earlier plan that nobody has applied, or that `apply` only ever called out of date
     #[arg(long, value_name = "ERA", value_delimiter = ',')]
     never_applied: Vec<Era>,
+    /// Repeat this change to the roster, which the plan could not prove to have been saved
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    repeat: Vec<Hash>,
+    /// Leave such a change out
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    never_saved: Vec<Hash>,
     /// Where to save the plan. Its data goes beside it, in FILE.seed
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -139,6 +146,7 @@ impl PlanArgs {
             now: (keelway_node::Host::default().wall)(),
             replace: self.give_up,
             earlier,
+            rulings: Rulings { saved: self.repeat, never_saved: self.never_saved },
             spread: &backup::in_parallel,
         };
         let (mut sockets, to) =
@@ -196,7 +204,7 @@ impl PlanArgs {
 
 fn describe(
     plan: &Plan,
-    Findings { origins, taken, answering_lost, unsettled, postponed, unseated, strangers, known }: &Findings,
+    Findings { origins, taken, answering_lost, unsettled, unrepeated, postponed, unseated, strangers, known }: &Findings,
     files: &[String],
 ) -> serde_json::Value {
     let mut json = plans::describe(plan);
@@ -216,6 +224,7 @@ fn describe(
     let unsettled = unsettled.iter().map(|Unsettled { node, committee, entries }| {
         json!({"key": node, "name": plan.name(node), "committee": committee, "entries": entries})
     });
+    json["unrepeated"] = unrepeated.iter().cloned().filter_map(deed).collect();
     json["silent_urls"] = json!(strangers);
     json["postponed"] = json!(postponed);
     json["unseated"] = json!(Vec::from_iter(unseated.keys()));
@@ -229,7 +238,7 @@ fn describe(
 
 fn show(
     plan: &Plan,
-    Findings { origins, taken, unsettled, .. }: &Findings,
+    Findings { origins, taken, unsettled, unrepeated, .. }: &Findings,
     files: &[String],
     out: &mut Out,
 ) -> Result<()> {
@@ -269,6 +278,11 @@ fn show(
     let unlisted = taken.tails.len().saturating_sub(LISTED) + taken.passed_over.len().saturating_sub(LISTED);
     if unlisted > 0 {
         out.text(format_args!("There are {unlisted} more such namespaces, which --json lists"))?;
+    }
+    for deed in unrepeated.iter().cloned().filter_map(deed) {
+        out.text(format_args!(
+            "Not repeated in the roster, which lacks that operator or node: {deed}. Repeat it once they are added again"
+        ))?;
     }
     unjudged::show(&taken.unjudged, out)?;
     plans::show(plan, out)
@@ -329,6 +343,11 @@ fn ask(error: Error, kept: &[(PathBuf, Plan)]) -> anyhow::Error {
 fn explain(error: Error) -> anyhow::Error {
     let exit = match &error {
         Error::Backup { name, why } => return backup::blame(name, why),
+        Error::Unproved(records) => {
+            let line = |(id, record): &(Hash, _)| Some(format!("\n  {id}: {}", deed(Clone::clone(record))?));
+            let lines = String::from_iter(records.iter().filter_map(line));
+            return Exit::NotYet.because(format_args!("{error}:{lines}"));
+        }
         Error::Unwritten(_) | Error::Seed(FileError::Io(_)) | Error::TooLarge(_) | Error::TooOld(_) => {
             Exit::Local
         }

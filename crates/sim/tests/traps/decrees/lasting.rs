@@ -2,7 +2,8 @@
 
 use super::*;
 use crate::upgrades::knows_raise;
-use keelway_format::{Directory, Ticket};
+use keelway_format::{Action, Body, Directory, Entry, Ticket, Time, WriteId};
+use keelway_recover::{Backup, Range, Rulings, Source, backup::Note};
 use keelway_roster::{Record, Roster, Standing};
 
 const KEPT: &str = "the version does not fall";
@@ -179,5 +180,70 @@ fn a_plan_does_not_wait_for_the_former_key_of_a_node_that_answers() {
         stage.lose(&[A, B])?;
         stage.recover_with(PlanInputs { lost: vec![A, B], awaits_silent: true, ..Default::default() })?;
         stage.end_in(1, D, &["first"])
+    });
+}
+
+/// A backup of a node that holds no namespace, and shows this entry of the roster.
+fn showing(stage: &Stage, node: usize, entry: Entry) -> Result<Kwb, Failure> {
+    let source = Source {
+        node: stage.key_of(node),
+        time: stage.time(),
+        directory: Directory::new(stage.founding.clone()).map_err(tool_failed)?,
+        tickets: Vec::new(),
+        notes: vec![Note::Lasting(entry)],
+        unapplied: Default::default(),
+    };
+    let (mut backup, mut bytes) = (Backup::new(source, Range::new(left(), &[])), Vec::new());
+    while let Some(more) = backup.next(&stage.hosts[node].memory.disk()).map_err(tool_failed)? {
+        bytes.extend(more);
+    }
+    Ok(Kwb { name: "false".into(), bytes: bytes.into() })
+}
+
+#[test]
+fn a_record_of_a_replaced_key_that_one_backup_alone_shows_waits_for_the_stewards_word() {
+    const ASKS: &str = "the plan asks whether it was saved";
+    needs("recover.former_keys_need_witnesses", ASKS, || {
+        let mut stage = staged(two_committees(7), right())?;
+        let (mut backups, time) = (stage.backups(&[D])?, stage.time());
+        let leaked = stage.rotate_operator(C, A)?;
+        stage.run_for(ms(15_000))?;
+        let (old, new) = (stage.key_of(C), stage.new_key().public());
+        let (record, id) = (Record::NodeKey { old, new, url: "thief".into() }, WriteId::from_text("x", time));
+        let write = Body::new(stage.network(), id, record.action()).sign(&leaked);
+        let hash = write.hash();
+        backups.push(showing(&stage, G, Entry { seq: 1000, time, write })?);
+        stage.renew(&[D, E, F])?;
+        let inputs = |rulings| PlanInputs { backups: backups.clone(), rulings, ..Default::default() };
+        let asked = stage.world.plan_recovery(inputs(Rulings::default()))?;
+        let only = [(hash, record.clone())];
+        expect(matches!(asked, Err(keelway_recover::Error::Unproved(all)) if all == only), ASKS)?;
+        let believed = stage.plan_with(inputs(Rulings { saved: vec![hash], ..Default::default() }))?;
+        expect(believed.plan.repeated().any(|one| one == record), "their word stands for a receipt")?;
+        stage.recover_with(inputs(Rulings { never_saved: vec![hash], ..Default::default() }))?;
+        expect(!roster_of(&mut stage, A)?.nodes.contains_key(&new), "the thief is not listed")
+    });
+}
+
+#[test]
+fn a_recovery_repeats_the_withdrawal_of_an_operator_that_it_has_lost_and_names_its_change_of_key() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        let (backups, late, next) = (stage.backups(&[D])?, stage.new_key(), stage.new_key().public());
+        let (user, network, steward) = (stage.via(A), stage.network(), stage.roster.owner.clone());
+        stage.save(user, network, &steward, Action::change(keelway_roster::admission(late.public())))?;
+        let ticket =
+            Ticket::draft(stage.app.owner.public(), stage.time(), Time(u64::MAX)).signed(&late, network);
+        let withdrawal = Record::Withdrawal { key: ticket.app, through: stage.time() };
+        stage.save(user, network, &late, withdrawal.action())?;
+        for action in keelway_roster::succession(late.public(), next) {
+            stage.save(user, network, &steward, action)?;
+        }
+        stage.run_for(ms(15_000))?;
+        stage.renew(&[D, E, F])?;
+        let plan = stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        expect(roster_of(&mut stage, A)?.is_withdrawn(&ticket), "the ticket stays withdrawn")?;
+        let named = [Record::OperatorKey { old: late.public(), new: next }];
+        expect(plan.findings.unrepeated == named, "the plan names what it cannot repeat")
     });
 }
