@@ -45,9 +45,9 @@ def test_a_reader_that_saw_more_is_told_and_goes_on(network: Network, connect: C
     client.take(gone, 1)
     network.recover(backup)
 
-    told = {"error": "diverged", "at": 9, "era": 1, "cursor": f"{ns}:5@1~0.1"}
+    told = {"error": "diverged", "at": 9, "era": 1, "kept": 5, "cursor": f"{ns}:5@1~0.1"}
     assert client.take(ns, 1) == told | {"cursor": f"{kept}@1~0.1"}
-    assert client.take(gone, 1) == {"error": "diverged", "at": 1, "era": 1, "cursor": f"{gone}:0@1"}
+    assert client.take(gone, 1) == {"error": "diverged", "at": 1, "era": 1, "kept": 0, "cursor": f"{gone}:0@1"}
     assert resume(client, whole) == 2
     assert fate(client.write(whole, b"on")) == 3
     taken = client.take(whole, 2)
@@ -105,7 +105,7 @@ def test_a_second_recovery_and_a_trim_still_say_what_remains(network: Network, c
         for start in starts:
             client.call("open", ns, start=start)
             cursors.append(client.take(ns)["cursor"])
-    told = {"error": "diverged", "at": kept + 2, "era": 2, "cursor": f"{ns}:{kept}@2~0.1"}
+    told = {"error": "diverged", "at": kept + 2, "era": 2, "kept": kept, "cursor": f"{ns}:{kept}@2~0.1"}
     for _ in range(2):
         for cursor in cursors:
             for follow in False, True:

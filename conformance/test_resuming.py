@@ -3,7 +3,8 @@
 import subprocess
 from pathlib import Path
 
-from rig import ALICE, BINARY, OWNER, Client, Connect, Network, fate
+from rig import ALICE, BINARY, BOB, OWNER, Client, Connect, Network, fate
+from test_app_rights import House
 
 
 def resume(client: Client, ns: str, *, open: bool = True) -> int | str:
@@ -93,3 +94,61 @@ def test_a_namespace_that_was_closed_to_strangers_stays_so(network: Network, con
     assert [resume(client, ns) for ns in spaces] == [6, 6]
     assert [client.read(ns, ALICE) for ns in spaces] == ["not_reader"] * 2
     assert [fate(client.write(ns, b"bid", ALICE)) for ns in (barred, chosen)] == ["not_yet: not_writer", 7]
+
+
+def test_a_lost_close_keeps_the_namespace_shut_until_its_owner_decides(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    spaces = closed, reopened = [client.create(name) for name in ("closed", "reopened")]
+    for ns in spaces:
+        client.call("set", ns, settings={"open": True})
+        client.write(ns, b"<rotten>")
+        client.call("set", ns, settings={"max_payload": 5})
+        assert fate(client.call("close", ns)) == 5
+    network.back_up(*spaces)
+    recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
+    for ns in spaces * 2:
+        assert client.call("resume", ns, open=True) == {"error": "frozen"}
+        assert fate(client.write(ns, b"bid", ALICE)) == "not_yet: frozen"
+
+    assert fate(client.call("close", closed)) == 5
+    network.cli("ns", "set", reopened, "--close-at", "none")
+    assert [resume(client, ns) for ns in spaces] == [6, 6]
+    assert [fate(client.write(ns, b"bid", ALICE)) for ns in spaces] == ["refused: closed", 7]
+    assert fate(client.write(reopened, b"a long bid", ALICE)) == "not_yet: over_size"
+
+
+def test_a_reader_keeps_nothing_of_a_batch_that_a_recovery_has_cut(network: Network, connect: Connect) -> None:
+    client = connect()
+    ns = client.create()
+    client.call("set", ns, settings={"batches": True})
+    assert fate(client.call("batch", ns, data=[b"<1>", b"<2>", b"<rotten>"])) == 3
+    client.call("open", ns)
+    cursor = client.take(ns)["cursor"]
+    network.cli("ns", "trim", ns, "--below", "5")
+    backup, config = network.home / "trimmed.kwb", str(network.home / "dev/node1/node.toml")
+    # A backup has only the remains of the trimmed entries once the node has applied the trim.
+    while not backup.exists() or [one in backup.read_bytes() for one in (b"<2>", b"<rotten>")] != [False, True]:
+        network.cli("node", "backup", str(backup), "--config", config, "--replace")
+    recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
+    assert resume(client, ns) == 7
+    told = client.call("open", ns, resume=cursor) or client.take(ns)
+    assert (told["error"], told["kept"]) == ("diverged", 2)
+    assert client.read(ns, resume=told["cursor"]) == network.log(ns)[-3:]
+
+
+def test_only_the_latest_recovery_key_takes_over_a_frozen_app(network: Network, connect: Connect) -> None:
+    house = House(connect())
+    network.cli("ns", "set", "house", "--recovery", ALICE.public)
+    house.lot("<rotten>")
+    network.cli("ns", "set", "house", "--recovery", BOB.public)
+    marker = house.client.create("marker")
+    backup, config = network.home / "whole.kwb", str(network.home / "dev/node1/node.toml")
+    assert fate(house.client.write(marker, b"<the last write>")) == 2
+    while not (backup.exists() and b"<the last write>" in backup.read_bytes()):
+        network.cli("node", "backup", str(backup), "--config", config, "--replace")
+    recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
+    assert house("recover", ALICE, keys=[ALICE.public])["reason"] == "not_entitled"
+    assert house("recover", BOB, keys=[BOB.public]) == {}
+    assert house.client.call("resume", house.catalog, BOB, open=True)["outcome"] == "saved"

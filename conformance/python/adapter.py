@@ -278,6 +278,7 @@ def main() -> None:
             answer = {"outcome": OUTCOMES[type(error)], "reason": error.reason, "id": error.id}
         except keelway.Diverged as error:
             answer = {"error": "diverged", "at": error.at, "era": error.decree.era, "cursor": error.cursor}
+            answer["kept"] = error.kept
         except keelway.ReadError as error:
             answer = {"error": READ_ERRORS[type(error)]}
         print(json.dumps(answer), flush=True)

@@ -352,7 +352,8 @@ fn entry(entry: Entry) -> Value {
 fn failure(error: &ReadError) -> Value {
     match error {
         ReadError::Diverged { at, recovery: Some(recovery) } => {
-            json!({"error": "diverged", "at": at, "era": recovery.decree.era, "cursor": recovery.cursor.to_string()})
+            json!({"error": "diverged", "at": at, "era": recovery.decree.era, "kept": recovery.kept,
+                   "cursor": recovery.cursor.to_string()})
         }
         _ => json!({"error": code(error)}),
     }
@@ -364,7 +365,7 @@ fn code(error: &ReadError) -> &'static str {
         ReadError::Outdated => "outdated",
         ReadError::Held { .. } => "held",
         ReadError::NotReader | ReadError::Foreign | ReadError::TokenExpired => "not_reader",
-        ReadError::Frozen { .. } => "frozen",
+        ReadError::Frozen { .. } | ReadError::Undecided { .. } => "frozen",
         ReadError::Trimmed { .. } => "trimmed",
         ReadError::Deleted { .. } => "deleted",
         ReadError::Timeout(_) | ReadError::Stopped => "timeout",

@@ -181,7 +181,7 @@ impl Policy {
     }
 
     fn gives_nothing_back(&self, write: &Write) -> Result<(), Forbidden> {
-        let since = write.body.order.since();
+        let since = write.body.order.since().filter(|_| write.body.kept().is_none());
         require(since.is_none() || !self.withdrawals.is_empty(), Forbidden::NotEntitled)?;
         let (roles, keys) = match (&write.body.action, write.body.action.changes()) {
             (Action::Data { invitation: Some(_), .. }, _) => {

@@ -11,8 +11,10 @@ use keelway_protocol::{Access, Command, Draft, Outcome, Written};
 /// A try is lost only to a further withdrawal from one of its keys.
 const TRIES: usize = 4;
 
+/// A resumption names an entry in the same way, if it is told to.
 pub(crate) fn may_give_back(draft: &Draft) -> bool {
-    draft.since.is_none() && matches!(&draft.action, Action::Change(change) if change.gives().is_some())
+    let gives = matches!(&draft.action, Action::Change(change) if change.gives().is_some());
+    (gives && draft.since.is_none()) || draft.may_thaw()
 }
 
 fn is_withdrawn(written: &Written) -> bool {
@@ -39,7 +41,11 @@ impl Client {
             client.open_changes().settle(number);
         };
         self.start_write(Command::Write { draft: draft.clone(), timeout: self.timeout }, move |written| {
-            if !is_withdrawn(&written) {
+            if let Some(again) = draft.naming_what_was_kept(written.outcome) {
+                let draft = Draft { id: draft.id.or(written.id().map(|id| id.to_string())), ..again };
+                let (command, sender) = (Command::Write { draft, timeout: client.timeout }, client.clone());
+                return sender.start_write(command, move |written| finish(client, written));
+            } else if !is_withdrawn(&written) {
                 return finish(client, written);
             }
             tokio::spawn(async move {

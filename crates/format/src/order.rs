@@ -53,7 +53,8 @@ pub enum Order {
     Since(Box<Since>),
 }
 
-/// Says that a grant's signers knew of the entries up to `seq`, so it may give back what those withdrew.
+/// Says that a grant's signers knew of the entries up to `seq`, so it may give back what those withdrew. In a
+/// resumption or a takeover, it is [the last entry that was kept](crate::Body::kept).
 ///
 /// It is no part of the grant's content, so a grant that is signed again with it is still the same write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

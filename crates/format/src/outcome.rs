@@ -122,6 +122,12 @@ pub enum NotYet {
         "only owners and admins may withdraw roles here, until one of them turns on the setting `withdrawals`"
     )]
     NoWithdrawals,
+    /// A client signs a resumption or a takeover of its own again by itself. The recovered log ends at `last`.
+    #[error(
+        "the recovery of era {era} keeps only the entries up to {kept} for sure, and a resumption must say so: sign it \
+         again, with no expected number"
+    )]
+    Withheld { era: crate::Era, kept: Seq, last: Seq },
 }
 
 /// An answer that nobody certifies. Whoever sends a false one costs the client time, no more.
@@ -197,6 +203,7 @@ impl NotYet {
             Self::NetworkOutdated => "network_outdated",
             Self::Withdrawn { .. } => "withdrawn",
             Self::NoWithdrawals => "no_withdrawals",
+            Self::Withheld { .. } => "withheld",
         }
     }
 }

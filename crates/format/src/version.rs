@@ -15,11 +15,15 @@ pub const V0_6: Version = 2;
 pub const BATCHES: Version = 3;
 /// The first that reads [withdrawals](crate::Change::Withdraw), grants since them, and their setting.
 pub const WITHDRAWALS: Version = 4;
+/// The first that knows an era to begin [before its `Resume`](Body::kept).
+pub const V0_7: Version = 5;
 /// What this release's clients name.
-pub const LATEST: Version = WITHDRAWALS;
+pub const LATEST: Version = V0_7;
 
 fn version_for(body: &Body) -> Version {
-    if body.needs_withdrawals() {
+    if body.kept().is_some() {
+        V0_7
+    } else if body.needs_withdrawals() {
         WITHDRAWALS
     } else if body.action.needs_batches() {
         BATCHES
@@ -71,6 +75,9 @@ impl Decline {
             // No truer answer ends a read of 0.5.0, which would otherwise ask again for ever.
             Outdated => (V0_6, Self::NotReader),
             NoBatches | OverBurst { .. } | NetworkOutdated => (BATCHES, Self::NotYet(NotEntitled)),
+            Withheld { era, .. } => {
+                (V0_7, Self::NotYet(if client < V0_6 { Frozen { era } } else { Outdated }))
+            }
             Withdrawn { .. } | NoWithdrawals => (WITHDRAWALS, Self::NotYet(NotEntitled)),
         };
         if client >= since { self } else { earlier }

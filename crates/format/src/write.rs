@@ -229,6 +229,22 @@ impl Body {
         self.order.since().is_some() || self.action.changes().iter().any(needs)
     }
 
+    /// For a resumption or a takeover that says so, the last entry that its recovery has kept for sure. Its era begins
+    /// after that one.
+    #[inline]
+    pub fn kept(&self) -> Option<Seq> {
+        self.order.since().filter(|_| self.resumed_era().is_some())
+    }
+
+    fn resumed_era(&self) -> Option<Era> {
+        let Action::Change(change) = &self.action else { return None };
+        match **change {
+            Change::Resume { era, .. } => Some(era),
+            Change::Recover(_) => Some(self.order.era()).filter(|era| *era > 0),
+            _ => None,
+        }
+    }
+
     /// What `author` signs.
     pub fn digest(&self, author: Author) -> Hash {
         self.digest_of(author, self.action.content())
@@ -339,12 +355,7 @@ impl Write {
 
     /// The era in which this write lets a frozen namespace go on: that of a `Resume`, or the one that a takeover names.
     pub fn resumed_era(&self) -> Option<Era> {
-        let Action::Change(change) = &self.body.action else { return None };
-        match **change {
-            Change::Resume { era, .. } => Some(era),
-            Change::Recover(_) => Some(self.body.order.era()).filter(|era| *era > 0),
-            _ => None,
-        }
+        self.body.resumed_era()
     }
 
     pub fn is_stripped(&self) -> bool {
@@ -434,6 +445,7 @@ impl Write {
             }
         };
         let order_fits = self.body.order.since().is_none()
+            || self.body.kept().is_some()
             || matches!(&self.body.action, Action::Change(change) if change.gives().is_some());
         if signers_fit && action_fits && order_fits { Ok(()) } else { Err(Refusal::Malformed) }
     }

@@ -113,7 +113,8 @@ impl From<&ReadError> for Exit {
             | Outdated
             | Trimmed { .. }
             | Deleted { .. }
-            | Frozen { .. } => Self::NotYet,
+            | Frozen { .. }
+            | Undecided { .. } => Self::NotYet,
             Timeout(_) | Stopped => Self::Unknown,
             Held { .. } => Self::Local,
             Fork(_) | BadPolicy(_) | Diverged { .. } | Behind { .. } => Self::Broken,

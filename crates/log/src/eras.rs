@@ -8,8 +8,23 @@ use keelway_format::{Body, Entry, Era, NotYet, PublicKey, Refusal, Seq, Verdict,
 use keelway_marks::rule;
 
 /// The eras after 0 in which a log has gone on, each with the number of its first entry.
+///
+/// That is its `Resume`, unless this names an earlier entry as [the last that was kept](Body::kept). The entries
+/// between them were held back until then, and may not be those that an earlier era saved under their numbers. If the
+/// `Resume` also expects its number, they are instead the trimmed start of an atomic batch whose end was lost.
 #[derive(Clone, Debug, Default)]
-pub struct Eras(Vec<(Era, Seq)>);
+pub struct Eras {
+    beginnings: Vec<(Era, Seq)>,
+    /// The last entry before each such batch, and the last that the log has of it.
+    cut_batches: Vec<(Seq, Seq)>,
+}
+
+/// The first number of the era that this write begins at `seq`, after one that began at `former`.
+pub fn era_begins_at(write: &Write, seq: Seq, former: Seq) -> Seq {
+    let kept =
+        write.body.kept().filter(|kept| (former..seq).contains(kept) && rule("resume-names-what-was-kept"));
+    kept.map_or(seq, |kept| kept + 1)
+}
 
 impl Eras {
     pub fn of(policy_entries: &[Entry]) -> Self {
@@ -20,17 +35,25 @@ impl Eras {
 
     /// Takes in the next policy entry, and returns whether it begins an era.
     pub(crate) fn see(&mut self, write: &Write, seq: Seq) -> bool {
-        let era = write.resumed_era().filter(|era| *era > self.last());
-        self.0.extend(era.map(|era| (era, seq)));
-        era.is_some()
+        let Some(era) = write.resumed_era().filter(|era| *era > self.last()) else { return false };
+        let first = era_begins_at(write, seq, self.beginnings.last().map_or(1, |(_, first)| *first));
+        self.beginnings.push((era, first));
+        self.cut_batches
+            .extend((first < seq && write.body.expect_seq.is_some()).then(|| (first - 1, seq - 1)));
+        true
     }
 
     pub fn last(&self) -> Era {
-        self.0.last().map_or(0, |(era, _)| *era)
+        self.beginnings.last().map_or(0, |(era, _)| *era)
     }
 
     pub fn beginnings(&self) -> &[(Era, Seq)] {
-        &self.0
+        &self.beginnings
+    }
+
+    /// The entry after which a reader goes on that keeps those up to `kept`. It passes over a batch that was cut.
+    pub fn goes_on_after(&self, kept: Seq) -> Seq {
+        self.cut_batches.iter().find(|(before, _)| *before == kept).map_or(kept, |(_, last)| *last)
     }
 
     /// Up to which number the log's entries are known to be those that a client of `era` was shown.
@@ -38,10 +61,10 @@ impl Eras {
     /// A log is that era's own from its `Resume` up to a later one. A log that was recovered from a copy with no
     /// such `Resume` may have parted from that era's anywhere.
     pub fn shared_with(&self, era: Era) -> Seq {
-        if era > 0 && self.0.iter().all(|(resumed, _)| *resumed != era) {
+        if era > 0 && self.beginnings.iter().all(|(resumed, _)| *resumed != era) {
             return 0;
         }
-        self.0.iter().find(|(resumed, _)| *resumed > era).map_or(Seq::MAX, |(_, first)| first - 1)
+        self.beginnings.iter().find(|(resumed, _)| *resumed > era).map_or(Seq::MAX, |(_, first)| first - 1)
     }
 }
 
@@ -55,6 +78,7 @@ impl Policy {
     /// Only a leader asks this. Logs of 0.5.0 hold such writes, and followers and auditors must go on taking them.
     fn has_renumbered(&self, body: &Body) -> bool {
         body.order.era() != self.era()
+            && body.kept().is_none()
             && body.action.last_named(body.expect_seq).max(body.order.since().unwrap_or(0))
                 > self.eras.shared_with(body.order.era())
             && rule("numbers-name-their-era")

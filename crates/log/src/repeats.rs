@@ -18,8 +18,8 @@ pub fn repeats(lost: &[Write], entries: &[Entry]) -> Vec<Change> {
     let Some(present) = entries.iter().rev().find_map(owners_in) else { return Vec::new() };
     let (mut owners, mut parted) = (present, 0);
     for write in lost {
-        if let [Change::SetOwners(new)] = write.body.action.changes()
-            && owners.are_signers(&write.signers)
+        if let [change @ (Change::SetOwners(new) | Change::Recover(new))] = write.body.action.changes()
+            && (matches!(change, Change::Recover(_)) || owners.are_signers(&write.signers))
             && new.keys.iter().all(|key| !revoked.contains_key(key))
             && entries.iter().all(|entry| entry.write != *write)
         {
@@ -96,7 +96,7 @@ fn ended_oversights(lost: &[Write], entries: &[Entry]) -> Vec<Change> {
     apps.into_iter().filter_map(|app| policy.as_ref()?.end_of_oversight(app)).collect()
 }
 
-fn owners_in(Entry { write, .. }: &Entry) -> Option<&Owners> {
+pub(crate) fn owners_in(Entry { write, .. }: &Entry) -> Option<&Owners> {
     match (&write.body.action, write.body.action.changes()) {
         (Action::Create(first), _) => Some(&first.owners),
         (_, [Change::SetOwners(new) | Change::Recover(new)]) => Some(new),

@@ -1,10 +1,16 @@
 //! The steps by which owners let a recovered namespace go on.
 //!
-//! Before a namespace opens, its log says all that its copies were known to have taken away. A recovery's plan puts
-//! what its seed lacks of that in the roster. The steps follow from the log as it is, so it is safe to start again.
+//! Before a namespace opens, its log says all that its copies were known to have taken away, or its owners have decided
+//! otherwise. A recovery's plan puts what its seed lacks in the roster, by the rules of [`Loss`]. The steps follow from
+//! the log as it is, so it is safe to start again.
 
-use crate::{Eras, repeats};
-use keelway_format::{Action, Change, Entry, Era, PolicyPage, Seq, Write};
+use crate::repeats::owners_in;
+use crate::{Eras, Loss, repeats};
+use keelway_format::{
+    Action, Body, Change, Closing, Entry, Era, NsId, Order, PolicyPage, PublicKey, Seq, Setting, Time, Write,
+    WriteId, decode, encode,
+};
+use keelway_marks::rule;
 
 /// A namespace as its owners find it, and how they want it.
 #[derive(Clone, Copy, Debug)]
@@ -12,6 +18,8 @@ pub struct Resumption<'a> {
     /// All its policy entries.
     pub entries: &'a [Entry],
     pub size: Seq,
+    /// The time of its head.
+    pub time: Time,
     /// The era of its committee.
     pub era: Era,
     /// Whether it is to admit others than its owners.
@@ -21,7 +29,20 @@ pub struct Resumption<'a> {
 impl<'a> Resumption<'a> {
     pub fn new(policy: &'a PolicyPage, open: bool) -> Self {
         let (size, era) = (policy.head.item.size, policy.head.certificate.statement.era());
-        Self { entries: &policy.entries, size, era, open }
+        Self { entries: &policy.entries, size, time: policy.head.item.time, era, open }
+    }
+
+    /// An unsigned write by which the stewards say that the seed of `era` lacks a change, which was stamped `time`.
+    pub fn vouched(ns: NsId, era: Era, (time, change): (Time, Change)) -> Write {
+        let body = Body::new(ns, WriteId::Auto { deadline: time, nonce: 0 }, Action::change(change));
+        Body { order: Order::in_era(era, None), ..body }.with_shares(Vec::new())
+    }
+
+    /// The same for a change of which no backup shows that it counted. It is data, which no client repeats.
+    pub fn doubted(ns: NsId, era: Era, change: &Change) -> Write {
+        let mut write = Self::vouched(ns, era, (Time(0), Change::Close));
+        write.body.action = Action::data(encode(change));
+        write
     }
 
     /// Whether the namespace is already as asked.
@@ -37,25 +58,48 @@ impl<'a> Resumption<'a> {
     /// The changes to send in order, given the `lost` writes that the roster holds for the namespace.
     ///
     /// The last is the `Resume` that was asked for. If a deletion comes before it, it is refused as `deleted`, just as
-    /// it is where the recovery kept the deletion.
+    /// it is where the recovery kept the deletion. While something is [undecided](Self::undecided), it is left out.
     pub fn steps(&self, lost: &[Write]) -> Vec<Change> {
         let Self { entries, era, open, .. } = *self;
         if self.is_done() {
             return Vec::new();
         }
         let mut steps = Vec::new();
-        if open && !self.has(|_, change| *change == Change::Delete) {
+        if self.may_open() {
             steps.extend(self.trim(lost));
-            steps.extend(
-                [Change::SetPublic(false), Change::SetOpen(false)]
-                    .into_iter()
-                    .filter(|one| self.owes_bar(one, lost)),
-            );
+            let (closing, others): (Vec<_>, Vec<_>) =
+                self.settings(lost).into_iter().partition(|one| Loss::of_setting(one) == Loss::MayClose);
+            steps.extend(others.into_iter().map(|setting| Change::set([setting])));
+            let is_due = !closing.is_empty() && !self.has_closed() && self.closes(lost).is_empty();
+            steps.extend(is_due.then(|| Change::set(closing)));
             steps.extend(repeats(lost, entries));
-            steps.extend(lost.iter().any(|write| self.owes_deletion(write)).then_some(Change::Delete));
+            steps.extend(self.deletes(lost).then_some(Change::Delete));
         }
-        let shut = (self.is_frozen() && !steps.is_empty()).then_some(Change::Resume { era, open: false });
-        shut.into_iter().chain(steps).chain([Change::Resume { era, open }]).collect()
+        let asked = self.undecided(lost).is_empty().then_some(Change::Resume { era, open });
+        let goes_by_steps = asked.is_none() || !steps.is_empty();
+        let shut = (self.is_frozen() && goes_by_steps).then_some(Change::Resume { era, open: false });
+        shut.into_iter().chain(steps).chain(asked).collect()
+    }
+
+    /// The lost changes that keep the namespace shut, until its owners make each again or overrule it.
+    pub fn undecided(&self, lost: &[Write]) -> Vec<Change> {
+        if self.is_done() || !self.may_open() || self.deletes(lost) || !rule("resume-waits-for-decisions") {
+            return Vec::new();
+        }
+        let doubted =
+            lost.iter().filter_map(|write| Some((write.body.order.era(), decode(write.payload()?).ok()?)));
+        let doubted =
+            doubted.filter(|(era, change)| !self.has_opened(*era) && self.is_open_question(change, *era));
+        self.closes(lost).into_iter().chain(doubted.map(|(_, change)| change)).collect()
+    }
+
+    fn may_open(&self) -> bool {
+        self.open && !self.has(|_, change| *change == Change::Delete)
+    }
+
+    fn deletes(&self, lost: &[Write]) -> bool {
+        let is_deletion = |write: &&Write| write.body.action.changes() == [Change::Delete];
+        lost.iter().filter(is_deletion).any(|write| self.owes_deletion(write.body.order.era() + 1))
     }
 
     fn is_frozen(&self) -> bool {
@@ -79,25 +123,124 @@ impl<'a> Resumption<'a> {
         (!self.has(covers)).then_some(Change::Trim { floor })
     }
 
-    /// A lost setting that keeps strangers out lapses once its field is set in the era that lost it, or in a later one.
-    fn owes_bar(&self, bar: &Change, lost: &[Write]) -> bool {
-        let losses = lost.iter().filter(|write| write.body.action.changes() == std::slice::from_ref(bar));
-        let Some(lost_in) = losses.map(|write| write.body.order.era()).max() else { return false };
-        let eras = Eras::of(self.entries);
-        let first =
-            eras.beginnings().iter().find(|(era, _)| *era >= lost_in).map_or(Seq::MAX, |(_, first)| *first);
-        let field = &bar.settings()[0];
-        !self.has(|seq, change| seq >= first && change.settings().iter().any(|one| one.is_like(field)))
+    /// The number of the entry that resumed the log in `era`, or in a later one.
+    fn resumed_at(&self, era: Era) -> Option<Seq> {
+        self.entries.iter().find(|entry| entry.write.resumed_era() >= Some(era)).map(|entry| entry.seq)
     }
 
-    /// A lost deletion lapses once a later era has opened the namespace or taken data, which it never covered.
-    fn owes_deletion(&self, lost: &Write) -> bool {
-        if lost.body.action.changes() != [Change::Delete] {
-            return false;
+    fn has_since(&self, era: Era, is_it: impl Fn(&Change) -> bool) -> bool {
+        self.resumed_at(era).is_some_and(|first| self.has(|seq, change| seq >= first && is_it(change)))
+    }
+
+    fn has_opened(&self, era: Era) -> bool {
+        self.has_since(era, |change| matches!(change, Change::Resume { open: true, .. }))
+    }
+
+    /// The last setting of this field in the log, with its entry's stamp.
+    fn last_word(&self, field: &Setting) -> Option<(Time, Setting)> {
+        self.entries.iter().rev().find_map(|entry| {
+            let mut settings =
+                entry.write.body.action.changes().iter().flat_map(|one| one.settings().into_owned());
+            Some((entry.time, settings.rfind(|one| one.is_like(field))?))
+        })
+    }
+
+    /// Whether the log lacks a setting that `era` has lost, and has not set its field since. Whoever sets one part of
+    /// the closing has decided on all.
+    fn lacks(&self, lost: &Setting, era: Era) -> bool {
+        let overrules = |change: &Change| match Loss::of_setting(lost) {
+            Loss::MayClose => Loss::of(change) == Loss::MayClose,
+            _ => change.settings().iter().any(|one| one.is_like(lost)),
+        };
+        !self.has_since(era, overrules) && self.last_word(lost).is_none_or(|(_, last)| last != *lost)
+    }
+
+    /// The lost settings that are still the last words on their fields.
+    fn settings(&self, lost: &[Write]) -> Vec<Setting> {
+        let mut latest = Vec::<(&Body, Setting)>::new();
+        for Write { body, .. } in lost {
+            for setting in body.action.changes().iter().flat_map(|change| change.settings().into_owned()) {
+                latest.retain(|(_, earlier)| !earlier.is_like(&setting));
+                latest.push((body, setting));
+            }
         }
-        let eras = Eras::of(self.entries);
-        let later = eras.beginnings().iter().find(|(era, _)| *era > lost.body.order.era());
-        let Some(&(_, first)) = later else { return true };
+        // The seed of a later era may have come from a longer copy.
+        let is_outdated = |body: &Body, setting: &Setting| {
+            let stamp = body.id.deadline();
+            stamp > Time(0) && self.last_word(setting).is_some_and(|(time, _)| time > stamp)
+        };
+        latest.retain(|(body, setting)| self.lacks(setting, body.order.era()) && !is_outdated(body, setting));
+        let mut settings = Vec::from_iter(latest.into_iter().map(|(_, setting)| setting));
+        settings.sort();
+        settings
+    }
+
+    /// The closing by the policy entries alone. Data may have extended it.
+    fn closing(&self) -> Closing {
+        let mut closing = Closing::default();
+        self.entries
+            .iter()
+            .flat_map(|entry| entry.write.body.action.changes())
+            .for_each(|one| closing.see_change(one));
+        closing
+    }
+
+    /// Whether it has closed, however late its last data came.
+    fn has_closed(&self) -> bool {
+        let mut closing = self.closing();
+        closing.see_data(self.time);
+        closing.is_closed(self.time)
+    }
+
+    fn awaits_word_on_close(&self, era: Era) -> bool {
+        !self.has_closed()
+            && !self.has_opened(era)
+            && !self.has_since(era, |change| Loss::of(change) == Loss::MayClose)
+    }
+
+    /// The lost changes of its closing, if by those or by its own the namespace may have closed.
+    fn closes(&self, lost: &[Write]) -> Vec<Change> {
+        let is_close = |write: &Write| {
+            write.body.action.changes() == [Change::Close]
+                && self.awaits_word_on_close(write.body.order.era())
+        };
+        let settings = self.settings(lost).into_iter().filter(|one| Loss::of_setting(one) == Loss::MayClose);
+        let mut changes = Vec::from_iter(settings.map(|setting| Change::set([setting])));
+        changes.extend(lost.iter().any(is_close).then_some(Change::Close));
+        let (before, mut after) = (self.closing(), self.closing());
+        changes.iter().for_each(|change| after.see_change(change));
+        let may_close = !self.has_closed() && (before.is_closed(self.time) || after.is_closed(self.time));
+        if may_close { changes } else { Vec::new() }
+    }
+
+    /// Whether the log neither has the effect of a change that `era` may have lost, nor has overruled it since.
+    fn is_open_question(&self, doubted: &Change, era: Era) -> bool {
+        let owners = self.entries.iter().rev().find_map(owners_in);
+        let keeps_rights = |key: &PublicKey| {
+            !owners.is_some_and(|owners| owners.keys.contains(key))
+                && !self.has(|_, change| matches!(change, Change::Revoke { keys, .. } if keys.contains(key)))
+                && !self.has_since(era, |change| change.listed_keys().contains(key))
+        };
+        match doubted {
+            Change::Revoke { keys, .. } | Change::Withdraw { keys, .. } => keys.iter().any(keeps_rights),
+            Change::SetOwners(new) | Change::Recover(new) => {
+                owners != Some(new)
+                    && !self
+                        .has_since(era, |change| matches!(change, Change::SetOwners(_) | Change::Recover(_)))
+            }
+            Change::Delete => self.owes_deletion(era),
+            Change::Close => self.awaits_word_on_close(era),
+            _ if doubted.sets_closing() && self.has_closed() => false,
+            _ => doubted
+                .settings()
+                .iter()
+                .any(|one| Loss::of_setting(one) != Loss::Lapses && self.lacks(one, era)),
+        }
+    }
+
+    /// A lost deletion lapses once `era` or a later one has opened the namespace or taken data, which it never covered.
+    fn owes_deletion(&self, era: Era) -> bool {
+        let Some(first) = self.resumed_at(era) else { return true };
         let keeps_shut = |entry: &&Entry| match &entry.write.body.action {
             Action::Change(change) => !matches!(**change, Change::Resume { open: true, .. }),
             _ => false,

@@ -164,7 +164,8 @@ impl Candidate {
         let mut effects =
             Effects { growths: Vec::new(), leaves: Some(Vec::with_capacity(self.batch.write_count() + 1)) };
         let era = (!self.is_copy).then(|| host.directory.era_at(&committee));
-        for (section, at, writes) in sections() {
+        let mut first_withheld = None;
+        for (place, (section, at, writes)) in sections().enumerate() {
             if host.is_decreed_away(section.ns, committee) {
                 mark("core.section_of_a_replaced_child");
                 effects.leaves = None;
@@ -175,7 +176,18 @@ impl Candidate {
             let age = std::time::Duration::from_millis(host.now.wall.0.saturating_sub(section.time.0));
             let witness =
                 |tip: &mut Tip, write: &Hashed| host.apps.witness(tip, write, host.now.elapsed, age);
-            let repeated = repeat(section, at, writes, (committee, era), tip, &mut effects, witness);
+            let was_withheld = !self.is_copy && self.batch.was_withheld(place);
+            let judged_in = era.filter(|_| !was_withheld);
+            let mut repeated =
+                repeat(section, at, writes, (committee, judged_in), tip, &mut effects, witness);
+            if was_withheld {
+                first_withheld.get_or_insert(section.first);
+            } else if let Some(beginning) = era.zip(first_withheld.take())
+                && tip.log.policy().is_none_or(|policy| !policy.eras().beginnings().contains(&beginning))
+                && rule("resume-names-what-was-kept")
+            {
+                repeated = repeated.and(Err("it has withheld entries that no resumption names"));
+            }
             tip.log.set_old_through(0);
             if let Err(why) = repeated {
                 return Check::Invalid(why);

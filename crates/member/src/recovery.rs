@@ -23,6 +23,7 @@ pub struct Recovered {
     pub replicas: BTreeMap<Prefix, Saved>,
     pub tombstones: BTreeMap<Prefix, u32>,
     pub retention: Retentions,
+    pub withheld: crate::upkeep::Withholdings,
     pub catch_up: super::CatchUp,
     pub wishes: crate::steering::Wishes,
     pub scrubber: keelway_store::Scrubber,
@@ -101,6 +102,7 @@ pub fn recover(
                     recovered.apps[at].1.traffic = decode(value).map_err(damaged)?;
                 }
             }
+            Row::Withheld(_) => recovered.withheld.restore(decode(value).map_err(damaged)?),
             Row::Decree(_) => {}
             Row::Scrubbed => recovered.scrubber = decode(value).map_err(damaged)?,
             Row::Approvals(committee) => {

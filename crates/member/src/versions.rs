@@ -47,7 +47,7 @@ impl Host {
 
 /// The first version that can decode and judge the write.
 fn since(write: &Write) -> Version {
-    if write.body.asks_for_span() {
+    if write.body.asks_for_span() || write.body.kept().is_some() {
         V0_7
     } else if write.body.needs_withdrawals() {
         WITHDRAWALS

@@ -4,7 +4,7 @@
 //! from the one before. So the reader keeps that record, in its cursor.
 
 use keelway_format::{Entry, Era, Seq};
-use keelway_log::Eras;
+use keelway_log::{Eras, era_begins_at};
 use std::{fmt, str::FromStr};
 
 /// How many eras are remembered. A recovery from a copy that is older than all of them keeps nothing for sure.
@@ -47,7 +47,10 @@ impl Lineage {
     #[must_use]
     pub(crate) fn after(self, entry: &Entry) -> Self {
         match entry.write.resumed_era() {
-            Some(era) if era > self.written_in() => self.then((era, entry.seq)),
+            Some(era) if era > self.written_in() => {
+                let former = self.beginnings().last().map_or(1, |(_, first)| first);
+                self.then((era, era_begins_at(&entry.write, entry.seq, former)))
+            }
             _ => self,
         }
     }

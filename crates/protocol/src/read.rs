@@ -234,6 +234,14 @@ pub enum ReadError {
     Fork(Box<Fork>),
     #[error("{}", NotYet::Frozen { era: *era })]
     Frozen { era: Era },
+    /// Only a resumption gets this. It has left the namespace shut.
+    #[error(
+        "the recovery of era {era} lost changes that only the owners can weigh: {}. The namespace admits only them until \
+         they make each again, or overrule it, and then resume again. To overrule a close, set `close_at`, even to none. \
+         For a revocation grant the keys, for a setting or owners set them, and for a deletion write one entry",
+        Vec::from_iter(lost.iter().map(ToString::to_string)).join("; ")
+    )]
+    Undecided { era: Era, lost: Vec<keelway_format::Change> },
     /// With a `recovery`, a decree explains it.
     #[error("{}", divergence(*at, recovery.as_deref()))]
     Diverged { at: Seq, recovery: Option<Box<Recovery>> },
@@ -253,15 +261,15 @@ pub enum ReadError {
 fn divergence(at: Seq, recovery: Option<&Recovery>) -> String {
     match recovery {
         None => format!("entries 1 to {at} are not the ones that the cursor was saved after"),
-        Some(Recovery { decree, cursor }) if at == cursor.seq => format!(
+        Some(Recovery { decree, kept, cursor }) if at == *kept => format!(
             "the stewards recovered the namespace in era {}, and any entries after {at} that were seen before may be \
              lost: undo them, and go on from the cursor {cursor}",
             decree.era
         ),
-        Some(Recovery { decree, cursor }) => format!(
+        Some(Recovery { decree, kept, cursor }) => format!(
             "the stewards recovered the namespace in era {}, and of the {at} entries that were seen before, only \
-             the first {} are known to remain: undo the others, and go on from the cursor {cursor}",
-            decree.era, cursor.seq
+             the first {kept} are known to remain: undo the others, and go on from the cursor {cursor}",
+            decree.era
         ),
     }
 }
@@ -279,7 +287,7 @@ impl ReadError {
             Self::Timeout(doubt) => doubt.code(),
             Self::Stopped => Doubt::Stopped.code(),
             Self::Outdated => "outdated",
-            Self::Frozen { .. } => "frozen",
+            Self::Frozen { .. } | Self::Undecided { .. } => "frozen",
             Self::Diverged { recovery: Some(_), .. } => "diverged",
             Self::Fork(_) | Self::Diverged { .. } | Self::Behind { .. } | Self::BadPolicy(_) => {
                 "broken_promise"

@@ -214,9 +214,9 @@ impl Reads {
         let Some((cursor, at)) = reader.earlier_cursor() else { return };
         let Height { era, size } = Height::of(&policy.head);
         let shared = eras.shared_with(cursor.era).max(cursor.lineage.shared_with(eras)).min(size);
-        let seq = if shared < at {
+        let kept = if shared < at {
             // Nothing tells a creation that remains from one that was made again, so entry 1 is never kept alone.
-            if shared > 1 { shared.min(cursor.seq) } else { 0 }
+            if eras.goes_on_after(shared) > 1 { shared.min(cursor.seq) } else { 0 }
         } else if let Some(error) = reader.cut_off.take() {
             return self.end_cut_off(link, id, error, &policy.head);
         } else if cursor.root.is_none() {
@@ -230,10 +230,11 @@ impl Reads {
             // The namespace was lost whole, and created again.
             0
         };
+        let seq = eras.goes_on_after(kept);
         let root = (seq > 0 && seq == size).then_some(policy.head.item.root);
         let lineage = if seq > 1 { Lineage::of(eras, seq) } else { Lineage::default() };
         let cursor = Cursor { seq, root, era, lineage, ..cursor };
-        let recovery = link.trust.decree(era).map(|decree| Box::new(Recovery { decree, cursor }));
+        let recovery = link.trust.decree(era).map(|decree| Box::new(Recovery { decree, kept, cursor }));
         self.end(link, id, Err(ReadError::Diverged { at, recovery }));
     }
 

@@ -16,6 +16,7 @@ mod plan;
 mod seed;
 mod seed_file;
 mod unapplied;
+mod withheld;
 
 pub use apply::{Applied, apply};
 pub use backup::{Backup, Source};
@@ -28,6 +29,7 @@ pub use plan::{
 };
 pub use seed::{Piece, SeedPart};
 pub use unapplied::{Committed, Unapplied, UnfiledHeads};
+pub use withheld::Withheld;
 
 use keelway_format::Hash;
 use sha2::{Digest, Sha256};

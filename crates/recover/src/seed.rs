@@ -44,6 +44,8 @@ pub enum Piece {
     },
     /// The members are an operator's choice, and are kept. It is the last piece of its seed.
     Pin,
+    /// Only networks from version 13 on get it.
+    Withheld(Box<crate::Withheld>),
 }
 
 impl SeedPart {

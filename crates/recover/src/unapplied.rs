@@ -34,6 +34,10 @@ pub struct Unapplied {
     pub tickets: Vec<keelway_format::Ticket>,
     /// See [`Note::Doubted`](crate::backup::Note::Doubted).
     pub(crate) doubted: Vec<keelway_format::Write>,
+    /// The entries that may not be committed.
+    pub unsettled: Vec<Committed>,
+    /// The stamp of each committee's last batch that is committed, by its prefix and era.
+    pub settled: BTreeMap<(keelway_format::Prefix, keelway_format::Era), keelway_format::Time>,
 }
 
 impl Unapplied {
@@ -41,9 +45,9 @@ impl Unapplied {
         self.entries.entry(entries.ns).or_default().insert(entries.first, entries);
     }
 
-    /// Keeps the revocations among entries that may not be committed. They are safe to repeat under other numbers.
-    /// It keeps a deletion too, which a plan only prints.
+    /// Keeps entries that may not be committed. Their changes are also kept apart, since those matter under any number.
     pub fn add_doubted(&mut self, entries: &Committed) {
+        self.unsettled.push(entries.clone());
         self.doubted.extend(entries.run.decode().into_iter().flatten().filter(crate::plan::is_repeated));
     }
 

@@ -11,6 +11,7 @@ use keelway_format::wire::{Reply, Request};
 use keelway_format::{
     Action, Change, DecreeProof, Entry, Era, NodeInfo, Prefix, Seq, Verdict, Write, decode, encode,
 };
+use keelway_protocol::Draft;
 use keelway_protocol::{Command, Outcome, Read, ReadError};
 use keelway_recover::backup::in_turn;
 use keelway_recover::{self as recover, Applied, Earlier, Findings, Options, Stopped};
@@ -170,12 +171,25 @@ impl World {
 
     /// The owner resumes its namespace, and demands a number.
     pub fn resume(&mut self, user: usize, app: &App, era: Era, open: bool) -> Result<Seq, Failure> {
-        self.save(user, app.ns, &app.owner, Action::change(Change::Resume { era, open }))
+        let draft = Draft::new(app.ns, &app.owner, Action::change(Change::Resume { era, open }));
+        match self.send_thaw(user, draft)? {
+            Outcome::Saved(seq) => Ok(seq),
+            other => Err(self.stuck(&format!("a resumption of {:?} is {other}", app.ns))),
+        }
+    }
+
+    /// Sends a resumption or a takeover, and signs it again as clients do.
+    pub fn send_thaw(&mut self, user: usize, draft: Draft) -> Result<Outcome, Failure> {
+        let sent = self.send(user, draft.clone(), crate::world::PATIENCE);
+        let outcome = self.await_outcome(sent)?;
+        draft.naming_what_was_kept(outcome).map_or(Ok(outcome), |again| self.send_thaw(user, again))
     }
 
     pub fn sign_plan(&mut self, DraftPlan { mut plan, findings, seed }: DraftPlan) -> SignedPlan {
         assert!(plan.sign(&self.roster.owner), "it is a steward");
         self.truth.decrees.push(plan.decree().clone());
+        let withheld = findings.taken.withheld.iter();
+        self.truth.withheld.extend(withheld.map(|(ns, numbers)| (*ns, plan.decree().era, numbers.clone())));
         self.describe(&plan);
         SignedPlan { plan, findings, seed: seed.into() }
     }

@@ -61,9 +61,17 @@ pub(crate) struct Truth {
     slow: BTreeSet<usize>,
     /// Every decree that the stewards have signed.
     pub decrees: Vec<Decree>,
+    /// The numbers that their plans said each era would withhold.
+    pub withheld: Vec<(NsId, Era, std::ops::Range<Seq>)>,
 }
 
 impl Truth {
+    /// Whether the log of `era` may have this entry only from a survivor's tail. Nothing tells whether a reader saw that
+    /// very entry, so it must undo its own and read this one.
+    pub fn was_withheld(&self, ns: NsId, era: Era, seq: Seq) -> bool {
+        self.withheld.iter().any(|(of, since, numbers)| *of == ns && *since <= era && numbers.contains(&seq))
+    }
+
     pub fn closed_by(&self, ns: NsId) -> Option<Time> {
         self.namespaces.get(&ns)?.closed_by
     }
@@ -158,7 +166,10 @@ impl World {
     /// A user has read this entry in `era`, or has been told to undo it there.
     pub(crate) fn judge_kept(&mut self, era: Era, entry: &Entry, is_kept: bool) {
         let (ns, seq) = (entry.write.body.ns, entry.seq);
-        if era > 0 && self.truth.is_kept.insert((ns, era, entry.leaf()), is_kept) == Some(!is_kept) {
+        if era > 0
+            && (is_kept || !self.truth.was_withheld(ns, era, seq))
+            && self.truth.is_kept.insert((ns, era, entry.leaf()), is_kept) == Some(!is_kept)
+        {
             self.fail(Failure::Misnumbered {
                 ns,
                 era,

@@ -31,6 +31,7 @@ NOT_YETS = [
     *[("blocked", 0), ("disk_full", 0), ("other_era", 0), ("frozen", 4), ("over_rate", 8), ("over_size", 4)],
     *[("closes_early", 8), ("unplaceable", 0), ("forgotten", 0), ("ticket_lapsed", 0), ("outdated", 0)],
     *[("no_batches", 0), ("over_burst", 8), ("network_outdated", 0), ("withdrawn", 8), ("no_withdrawals", 0)],
+    ("withheld", 20),
 ]
 DECLINES = [
     ("busy", 4),

@@ -132,11 +132,11 @@ fn read_error(text: String, error: ReadError, trust: &Trust) -> PyErr {
         ReadError::Outdated => python::Outdated::new_err(text),
         ReadError::Trimmed { floor } => python::Trimmed::new_err((text, floor)),
         ReadError::Deleted { at } => python::Deleted::new_err((text, at)),
-        ReadError::Frozen { era } => python::Frozen::new_err((text, era)),
+        ReadError::Frozen { era } | ReadError::Undecided { era, .. } => python::Frozen::new_err((text, era)),
         ReadError::Diverged { at, recovery: Some(recovery) } => {
             let lost: Vec<String> = recovery.decree.lost.iter().map(ToString::to_string).collect();
             let (decree, cursor) = ((recovery.decree.era, lost), recovery.cursor);
-            python::Diverged::new_err((text, at, cursor.seq, cursor.to_string(), decree))
+            python::Diverged::new_err((text, at, recovery.kept, cursor.to_string(), decree))
         }
         ReadError::Timeout(_) => python::ReadTimeout::new_err(text),
         ReadError::Fork(fork) => {

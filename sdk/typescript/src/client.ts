@@ -12,7 +12,7 @@ import { encode } from "./format/codec.js";
 import { toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
 import { parseKey } from "./format/printed.js";
-import { changeFor, grantOf, isGrant, type Settings, withdrawalOf } from "./format/settings.js";
+import { changeFor, grantOf, isGrant, thaws, type Settings, withdrawalOf } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
 import { checkId, namespaceId, type Reading, type Signer, split } from "./format/write.js";
@@ -38,7 +38,7 @@ import { type Access, TIME } from "./queries.js";
 import { parseCursor, Reader } from "./reader.js";
 import { datedReceipt } from "./receipt.js";
 import { recover, type Recovered } from "./recovery.js";
-import { resumption } from "./resumption.js";
+import { namingWhatWasKept, resumption } from "./resumption.js";
 import { Session } from "./session.js";
 import { Outbox, type Store } from "./store.js";
 import { giveBack } from "./withdrawals.js";
@@ -238,9 +238,13 @@ export class Client {
       // It expects number 2, so it never thaws or opens a namespace that has a history.
       const first = { ...options, expectSeq: 2 };
       const resumed = await (hasLosses(this.session.link.directory, era)
-        ? this.resumeFrom(ns, true, first)
+        ? this.resumeFrom(ns, true, first).catch((error: unknown) => {
+            if (!(error instanceof ReadError && error.code === "frozen")) throw error;
+          })
         : this.change(ns, { kind: "resume", era, open: true }, first));
-      if (resumed && (resumed.outcome !== "refused" || resumed.reason !== "seq_passed")) saved(resumed);
+      const hasHistory =
+        resumed && "reason" in resumed && ["seq_passed", "withheld"].includes(resumed.reason);
+      if (resumed && !hasHistory) saved(resumed);
     }
     return ns;
   }
@@ -248,8 +252,9 @@ export class Client {
   /**
    * As its owners, lets a recovered namespace go on, though its last entries may be lost. Unless it is `open`,
    * it admits only its owners. It writes nothing, and gives `undefined`, if the namespace is already as asked.
-   * Before it opens, this repeats what a recovery found and had to leave out: the trim for its floor, a change of
-   * owners, revocations and a deletion. After a deletion it is refused as `deleted`.
+   * Before it opens, this repeats what a recovery found and had to leave out: the trim for its floor, its settings, a
+   * change of owners, revocations and a deletion. After a deletion it is refused as `deleted`. After a lost close, or
+   * a change that no backup proves, it leaves the namespace shut and throws a `ReadError` that is `frozen`.
    */
   async resume(
     ns: string,
@@ -264,15 +269,16 @@ export class Client {
   private async resumeFrom(ns: string, open: boolean, options: WriteOptions): Promise<Written | undefined> {
     const policy = await this.wholePolicy(ns, { ...options, key: [this.signer(options)].flat()[0] });
     const readLost = () => lostWrites(this, this.session.link.directory, policy, this.timeout(options));
-    const steps = await resumption(policy, open, readLost);
+    const steps = await resumption(this.id(ns), policy, open, readLost);
     for (const [at, step] of steps.entries()) {
       const expectSeq = at === 0 ? options.expectSeq : undefined;
       const written = await this.change(ns, step, { ...options, expectSeq, era: policy.era });
-      if (at === steps.length - 1) return written;
+      if (at === steps.length - 1 && step.kind === "resume" && step.open === open) return written;
       // Its bytes would pass for those of the whole.
       if (written.outcome !== "saved") return { ...written, write: undefined };
     }
-    return undefined;
+    // Something was undecided, and the entries that a recovery had withheld may have decided it.
+    return steps.length > 0 ? this.resumeFrom(ns, open, { ...options, expectSeq: undefined }) : undefined;
   }
 
   /** Writes one entry. Here and below, `ns` is an ID or a name. */
@@ -389,6 +395,12 @@ export class Client {
       return this.give(ns, options, (options) => this.send(ns, { kind: "change", change: asked }, options));
     const send = (change: Change, id = options.id, reading?: Reading) =>
       this.send(ns, { kind: "change", change }, { ...options, id, reading });
+    if (thaws(asked) && options.expectSeq === undefined)
+      return send(asked).then((first) => {
+        const terms = namingWhatWasKept(first);
+        const again = { ...options, id: options.id ?? first.id, ...terms };
+        return terms ? this.send(ns, { kind: "change", change: asked }, again) : first;
+      });
     if (!setsClosing(asked)) return send(asked);
     const read = () =>
       this.wholePolicy(ns, { key: [this.signer(options)].flat()[0], timeoutMs: options.timeoutMs });

@@ -12,7 +12,15 @@ import type { Share } from "./budget.js";
 import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS, type Query } from "./format/types.js";
-import { type Lineage, lineageAfter, ORIGINAL, printLineage, sharedEntries, upTo } from "./lineage.js";
+import {
+  goesOnAfter,
+  type Lineage,
+  lineageAfter,
+  ORIGINAL,
+  printLineage,
+  sharedEntries,
+  upTo,
+} from "./lineage.js";
 import { Newest } from "./newest.js";
 import { ReadError } from "./outcome.js";
 import { fetchPolicy, lineageOf, type Policy } from "./policy.js";
@@ -479,9 +487,10 @@ export class Feed {
     if (shared >= at && failedIn < era) return this.grow(policy);
     // If the entries before the `resume` differ, the namespace was lost whole and created again.
     // Nothing tells a creation that remains from one that was made again, so entry 1 is never kept alone.
-    const kept = shared < at && shared > 1 ? Math.min(shared, place.seq) : 0;
-    const root = kept > 0 && kept === size ? toHex(policy.head.root) : undefined;
-    const cursor = printPlace(ns, { seq: kept, root, era, lineage: kept > 1 ? log : [] });
+    const kept = shared < at && goesOnAfter(policy.entries, shared) > 1 ? Math.min(shared, place.seq) : 0;
+    const seq = goesOnAfter(policy.entries, kept);
+    const root = seq > 0 && seq === size ? toHex(policy.head.root) : undefined;
+    const cursor = printPlace(ns, { seq, root, era, lineage: seq > 1 ? log : [] });
     const recovery = { decree: this.queries.link.directory.decree(era)!, kept, cursor };
     throw new ReadError("diverged", ns, { at, recovery });
   }

@@ -29,8 +29,32 @@ export function resumedEra(entry: Entry): number {
 export const lineageAfter = (lineage: Lineage, entries: Entry[]): Lineage =>
   entries.reduce((all, entry) => {
     const era = resumedEra(entry);
-    return era > all.at(-1)!.era ? [...all, { era, first: entry.seq }] : all;
+    return era > all.at(-1)!.era ? [...all, { era, first: beginsAt(entry, all.at(-1)!.first) }] : all;
   }, lineage);
+
+/**
+ * The first number of the era that an entry begins, after one that began at `former`. It may name an earlier entry as
+ * the last that was kept. Those between them were held back until then, and may not be what an earlier era saved.
+ */
+function beginsAt({ seq, write: { order } }: Entry, former: number): number {
+  return order.kind === "since" && former <= order.seq && order.seq < seq ? order.seq + 1 : seq;
+}
+
+/** The entries that begin eras. */
+export function thawsIn(entries: Entry[]): Entry[] {
+  let era = 0;
+  return entries.filter((entry) => resumedEra(entry) > era && (era = resumedEra(entry)));
+}
+
+/**
+ * The entry after which a reader goes on that keeps those up to `kept`. A `resume` that also expects its number says
+ * that the entries between are the trimmed start of an atomic batch whose end was lost.
+ */
+export function goesOnAfter(entries: Entry[], kept: number): number {
+  const isCut = ({ write: { order, expectSeq } }: Entry) =>
+    order.kind === "since" && order.seq === kept && expectSeq !== null;
+  return Math.max(kept, (thawsIn(entries).find(isCut)?.seq ?? 0) - 1);
+}
 
 export const upTo = (lineage: Lineage, seq: number): Lineage =>
   lineage.filter(({ first }) => first <= Math.max(1, seq));

@@ -135,8 +135,7 @@ export function repeats(lost: Write[], entries: Entry[]): Change[] {
   for (const write of lost) {
     const change = changeOf(write);
     if (
-      change?.kind === "set_owners" &&
-      areSigners(owners, write) &&
+      (change?.kind === "recover" || (change?.kind === "set_owners" && areSigners(owners, write))) &&
       !change.owners.keys.some((key) => revoked.has(key)) &&
       !isIn(entries, write)
     )

@@ -63,6 +63,8 @@ const EXPLANATIONS: Record<Exclude<Outcome, { outcome: "saved" }>["reason"], str
   network_outdated: "the network's version is too old for this write: its stewards must upgrade it",
   withdrawn: "that role was withdrawn from the key: only a new grant gives it back",
   no_withdrawals: "only owners and admins may withdraw roles here: one of them must set `withdrawals`",
+  withheld:
+    "a recovery keeps only the entries up to `kept` for sure, and a resumption must say so: sign it again, with no expected number",
   over_quota: "the owner is over quota: submit the same write later",
   blocked: "an operator has blocked the namespace",
   disk_full: "the committee's disks are full: submit the same write later",
@@ -122,7 +124,7 @@ export interface Recovery {
   decree: Decree;
   /** The reader's entries up to this number are still in the log. It must undo those after. */
   kept: number;
-  /** That place, for `resume`. */
+  /** Where it goes on, for `resume`. That is `kept`, or past the trimmed start of an atomic batch whose end was lost. */
   cursor: string;
 }
 

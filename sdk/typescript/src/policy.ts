@@ -3,7 +3,7 @@
 import { eraOf } from "./format/decree.js";
 import { type Entry, policyEntries, provesPolicy } from "./format/page.js";
 import type { Head } from "./format/types.js";
-import { type Lineage, lineageAfter, ORIGINAL, resumedEra } from "./lineage.js";
+import { type Lineage, lineageAfter, ORIGINAL, resumedEra, thawsIn } from "./lineage.js";
 import { ReadError } from "./outcome.js";
 import type { Access, Queries } from "./queries.js";
 
@@ -49,7 +49,7 @@ export const lineageOf = ({ entries }: Pick<Policy, "entries">): Lineage => line
 
 /** A takeover that thaws a namespace counts as a shut `resume`. */
 export function resumesOf(policy: Policy): { era: number; open: boolean }[] {
-  const firsts = new Set(lineageOf(policy).map(({ first }) => first));
+  const firsts = new Set(thawsIn(policy.entries).map(({ seq }) => seq));
   return policy.entries.flatMap((entry) => {
     const { action } = entry.write;
     if (action.kind === "change" && action.change.kind === "resume") return action.change;

@@ -34,8 +34,8 @@ const DISCOVER_MS = { always: 300_000, reconnected: 5000 };
 const PROBE_EVERY_MS = 10_000;
 /** Asks who the stewards are. A node answers only if they have ever changed. */
 const STEWARDS = { kind: "cancel", tag: Number.MAX_SAFE_INTEGER } as const;
-/** Names the highest version that this client knows, which is 3. */
-const SPEAKS = { kind: "cancel", tag: 2 ** 52 + 4 } as const;
+/** Names the highest version that this client knows, which is 5. */
+const SPEAKS = { kind: "cancel", tag: 2 ** 52 + 5 } as const;
 
 export class Session implements Party {
   readonly link: Link;

@@ -287,7 +287,7 @@ for await (const line of lines) {
     if (!(error instanceof ReadError)) throw error;
     const { code, at, recovery } = error;
     const answer = recovery
-      ? { error: code, at, era: recovery.decree.era, cursor: recovery.cursor }
+      ? { error: code, at, era: recovery.decree.era, kept: recovery.kept, cursor: recovery.cursor }
       : { error: READ_ERRORS[code] ?? code };
     console.log(JSON.stringify(answer));
   }

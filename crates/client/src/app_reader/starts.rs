@@ -182,7 +182,8 @@ impl Client {
         }
         let era = policy.head.certificate.statement.era();
         let cursor = Cursor { era, lineage: Lineage::of(&Eras::of(&policy.entries), place.seq), ..place };
-        let recovery = self.trust().decree(era).map(|decree| Recovery { decree, cursor }.into());
+        let recovery =
+            self.trust().decree(era).map(|decree| Recovery { decree, kept: place.seq, cursor }.into());
         Err(ReadError::Diverged { at: place.seq, recovery })
     }
 }

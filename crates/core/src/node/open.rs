@@ -68,7 +68,8 @@ impl Node {
         )?;
         // Nodes that start together do not scrub together.
         let first_scrub = config.tuning.first_scrub.mul_f64(1.0 + random.random::<f64>());
-        let upkeep = Upkeep::new(recovered.retention, recovered.scrubber, now.elapsed + first_scrub);
+        let mut upkeep = Upkeep::new(recovered.retention, recovered.scrubber, now.elapsed + first_scrub);
+        upkeep.withheld = recovered.withheld;
         let tickets = directory.genesis().settings.tickets;
         let mut apps =
             Apps::new(directory.network(), tickets, config.tuning.policy_items, recovered.apps, entropy);

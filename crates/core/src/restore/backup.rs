@@ -15,7 +15,7 @@ use keelway_member::messages::record::{Checkpoint, Row};
 use keelway_member::replica::{Replica, Saved};
 use keelway_recover::backup::Note;
 use keelway_recover::{Backup, Committed, Range, Source, Unapplied};
-use keelway_roster::version::LATEST;
+use keelway_roster::version::{LATEST, V0_7, Version};
 use keelway_store::{Disk, StoreError};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ pub fn begin_backup(
 ) -> Result<Backup, StoreError> {
     let mut directory = Directory::new(founding).map_err(damaged)?;
     let (mut decrees, mut handovers, mut tickets) = (Vec::new(), Vec::<Handover>::new(), Vec::new());
-    let mut notes = Vec::new();
+    let (mut notes, mut version) = (Vec::new(), None::<Version>);
     let scanned = keelway_store::scan_meta(disk, |key, value| {
         match decode(key)? {
             Row::Handover(..) => handovers.push(decode(value)?),
@@ -42,10 +42,13 @@ pub fn begin_backup(
             Row::App(_) => tickets.extend(decode::<Standing>(value)?.tickets),
             Row::Floor(ns) => unapplied.raise_floor(ns, decode(value)?),
             Row::Replica(committee) => {
-                let Checkpoint { base, ledger, .. } = decode(value)?;
+                let Checkpoint { seat, base, ledger, .. } = decode(value)?;
+                note_settled(&mut unapplied, (committee, seat.era()), ledger.time);
                 let (generation, is_pinned) = (base.config.generation, ledger.pinned);
                 notes.extend((base.index > 0).then_some(Note::Seat { committee, generation, is_pinned }));
             }
+            Row::Withheld(ns) if prefix.covers(ns) => notes.push(Note::Withheld(decode(value)?)),
+            Row::DataVersion => version = Some(decode(value)?),
             Row::Admission(_) => {
                 let entry: Entry = decode(value)?;
                 if entry.seq == 1 || DecreeProof::is_rotation(&entry.write) {
@@ -62,6 +65,13 @@ pub fn begin_backup(
         // Some of these rows prove others, so it is all or none. A plan finds the decrees and handovers elsewhere.
         Err(StoreError::Damaged(_)) if unapplied.has_gaps => (decrees, handovers, notes) = Default::default(),
         scanned => scanned?,
+    }
+    // The stewards' tool may be as old as the oldest node.
+    if version.is_some_and(|version| version < V0_7) {
+        unapplied.unsettled.clear();
+    } else if version.is_some() && !unapplied.has_gaps {
+        let settled = unapplied.settled.iter();
+        notes.extend(settled.map(|(&(committee, era), &time)| Note::Settled { committee, era, time }));
     }
     // Behind a gap in the journal, a change of stewards is in neither the index nor the roster's copy.
     let noted =
@@ -182,11 +192,21 @@ pub(crate) fn unapplied(range: &Range, committees: &Committees, host: &Host) -> 
         for batch in replica.committed_batches() {
             take_ops(&mut unapplied, batch, place, &host.directory);
         }
-        let doubted =
-            replica.unsettled_batches().flat_map(|batch| entries_of(batch, place, false, &host.directory));
-        doubted.filter(|entries| range.holds(entries.ns)).for_each(|entries| unapplied.add_doubted(&entries));
+        note_settled(&mut unapplied, place, replica.ledger.time);
+        let doubted = unsettled_by(replica, host).filter(|entries| range.holds(entries.ns));
+        doubted.for_each(|entries| unapplied.add_doubted(&entries));
     }
     unapplied
+}
+
+pub(crate) fn unsettled_by(replica: &Replica, host: &Host) -> impl Iterator<Item = Committed> {
+    let place = (replica.committee, replica.seat.era());
+    replica.unsettled_batches().flat_map(move |batch| entries_of(batch, place, false, &host.directory))
+}
+
+fn note_settled(unapplied: &mut Unapplied, place: (Prefix, Era), time: Time) {
+    let latest = unapplied.settled.entry(place).or_default();
+    *latest = time.max(*latest);
 }
 
 pub(crate) fn unapplied_by(replica: &Replica, host: &Host) -> impl Iterator<Item = Committed> {
@@ -204,8 +224,9 @@ fn is_decreed_away(ns: NsId, (committee, era): (Prefix, Era), directory: &Direct
         .any(|decree| decree.era > era && decree.replaces(&Prefix::whole(ns)) && !decree.replaces(&committee))
 }
 
-/// Takes a committed batch's tickets and floors.
+/// Takes a committed batch's time, tickets and floors.
 fn take_ops(unapplied: &mut Unapplied, batch: &Batch, place: (Prefix, Era), directory: &Directory) {
+    note_settled(unapplied, place, batch.header.time);
     for op in batch.header.ops.iter().filter(|_| rule("core.unapplied_ops_count")) {
         match *op {
             Op::Ticket(ref ticket) => unapplied.tickets.push(**ticket),

@@ -5,6 +5,7 @@ use super::change::Delivery;
 use super::sweep;
 use crate::context::Context;
 use crate::exit::{Exit, unknown_if_unheard};
+use crate::report::Report;
 use crate::{print, print::Out};
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -36,7 +37,16 @@ impl Args {
         if self.app {
             return unknown_if_unheard(resume_app(context, out, ns, &self.ns, open).await);
         }
-        match context.client()?.resumption(ns, context.access()?, open).await? {
+        let client = context.client()?;
+        let begun = match self.delivery.is_proposal() {
+            true => Ok(client.resumption(ns, context.access()?, open).await?),
+            false => client.begin_resumption(ns, &context.signer()?.key, open).await?,
+        };
+        let remaining = match begun {
+            Ok(remaining) => remaining,
+            Err(unsaved) => return Report::new(&unsaved, None, Some(&context.signer()?.name)).show(out),
+        };
+        match remaining {
             (era, steps) if !steps.is_empty() => {
                 self.delivery.in_era(era).send(context, out, ns, steps).await
             }

@@ -87,7 +87,7 @@ impl Policy {
     /// Rules on a write that its signers' rights allow. It holds back what would undo a withdrawal that they did not know
     /// of, and what would shut older clients out unasked.
     pub(crate) fn rule_on_withdrawals(&self, write: &Write) -> Result<(), NotYet> {
-        let since = write.body.order.since();
+        let since = write.body.order.since().filter(|_| write.body.kept().is_none());
         if since.is_some() && self.keys.withdrawals.is_none() {
             return Err(NotYet::NotEntitled);
         }

@@ -6,6 +6,7 @@ use super::heads::Due;
 use super::queue::Queue;
 use super::recheck::Recheck;
 use super::sites::{Map, Whereabouts};
+use super::thaw::{self, Thaw};
 use super::time::Stamp;
 use crate::Tuning;
 use crate::admission::Apps;
@@ -27,6 +28,7 @@ use keelway_log::Decision;
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, OVERHEAD_BYTES, Question, What, is_revocation};
 use keelway_raft::Index;
+use keelway_recover::Withheld;
 use keelway_roster::version::Version;
 use keelway_store::Growth;
 use std::sync::Arc;
@@ -73,6 +75,7 @@ struct Turn<'a> {
     any_floor: &'a dyn Fn() -> Seq,
     /// Entries that were stamped before this have aged out.
     aged: Time,
+    withheld: Option<&'a Withheld>,
     tip: &'a mut Tip,
     apps: &'a mut Apps,
     voters: &'a [Member],
@@ -96,6 +99,32 @@ impl Draft {
     fn tell(&mut self, ask: &Ask, position: u32, verdict: Verdict) {
         self.answers.push(ask.asker, ask.tag, Answer::Verdict { position, verdict });
         self.answers.gateway = Some(ask.asker.gateway);
+    }
+
+    /// Saves the next write of `queue`, which resumes its namespace, after those that were withheld. Returns its request,
+    /// unless it cannot land. The items are stated as in [`Lead::section`].
+    fn thaw(&mut self, thaw: &Thaw, queue: &mut Queue, committee: Prefix, tip: &mut Tip) -> Option<Ask> {
+        let (now, write) = (self.header.time, queue.writes().next()?.clone());
+        let (ns, before) = (write.body.ns, thaw.before(&write, tip, now)?);
+        let (ask, last) = (queue.pop_write()?, [(now, &write)]);
+        for writes in before.chunk_by(|a, b| a.0 == b.0).chain([&last[..]]) {
+            let (time, start) = (writes[0].0, self.writes.len());
+            let mut section = Section::new(ns, tip.log.size() + 1, time);
+            let mut growing = tip.grow(committee, ns, time, writes.len());
+            for (_, write) in writes {
+                self.writes.push(write, &mut section.accepted);
+                growing.append(write);
+            }
+            self.growths.extend(growing.finish(start, section.accepted.len as usize, Some(&mut self.leaves)));
+            self.state(&tip.log.head(time));
+            self.bytes += section.accepted.len as usize;
+            self.header.sections.push(section);
+        }
+        self.tell(&ask, self.leaves.len() as u32 - 2, Verdict::Saved(tip.log.size()));
+        self.header.ops.push(Op::OldThrough { ns, seq: 0 });
+        self.answers.heads.push(Due { ns, has_grown: true });
+        mark("core.withheld_entries_saved");
+        Some(ask)
     }
 
     fn decline(&mut self, ask: &Ask, why: Decline) {
@@ -148,6 +177,20 @@ impl Lead {
                 && warm_at.is_none()
                 && (host.spaces.prepare(ns, committee, queue.writes().take(1))
                     || host.spaces.prepare(ns, committee, queue.writes().take(LOOKUP_AHEAD)));
+            let withheld = host.upkeep.withheld.of(ns, era).cloned();
+            let thaw = withheld
+                .as_ref()
+                .filter(|_| ready)
+                .and_then(|withheld| Thaw::of(withheld, queue.writes().next()?, &host.spaces.tip(ns)?.log));
+            let ready =
+                ready && thaw.as_ref().is_none_or(|thaw| host.spaces.prepare(ns, committee, thaw.writes()));
+            if let Some((thaw, tip)) = thaw.filter(|_| ready).zip(host.spaces.tip(ns))
+                && let Some(ask) = draft.thaw(&thaw, &mut queue, committee, tip)
+            {
+                self.pool.took(ask.asker.gateway, ask.bytes);
+                self.queues.put_back(ns, queue, false);
+                continue;
+            }
             // Operators must be able to add a node that has room.
             let is_roster = ns == host.directory.network() && rule("core.the_roster_uses_the_reserve");
             draft.bar_to_data =
@@ -171,6 +214,7 @@ impl Lead {
                         floor,
                         any_floor: &|| replica.floor_by(ns, &host.upkeep),
                         aged,
+                        withheld: withheld.as_deref(),
                         tip,
                         apps,
                         voters: &voters,
@@ -271,6 +315,7 @@ impl Lead {
             floor,
             any_floor,
             aged,
+            withheld,
             tip,
             apps,
             voters,
@@ -293,7 +338,11 @@ impl Lead {
                 || tip.judge(write, time, era) == Decision::Accept || !rule("core.refusals_end_no_section");
             tip.can_judge(write) && !(has_other && is_revocation(write) && lands())
         };
+        // A write that releases withheld entries has its namespace's turn to itself.
+        let releases =
+            |write: &Hashed, tip: &Tip| withheld.is_some_and(|one| thaw::releases(one, write, &tip.log));
         while draft.bytes <= until
+            && !(taken > 0 && queue.writes().next().is_some_and(|write| releases(write, growing.tip)))
             && queue.writes().next().is_some_and(|write| may_go(write, growing.tip, has_other))
             && !queue
                 .next_write()
@@ -317,6 +366,11 @@ impl Lead {
                 }
                 Decision::Final(verdict) if growing.tip.is_past_recall(write, verdict, time, any_floor) => {
                     draft.decline(&ask, Decline::NotYet(NotYet::Forgotten));
+                }
+                Decision::Accept | Decision::NotYet(_)
+                    if let Some(why) = thaw::objection(withheld, write, &growing.tip.log) =>
+                {
+                    draft.decline(&ask, Decline::NotYet(why));
                 }
                 Decision::Accept if growing.tip.may_be_a_repeat(write) => {
                     draft.decline(&ask, Decline::NotYet(NotYet::Forgotten));
@@ -398,7 +452,10 @@ impl Lead {
                 {
                     (rest, Ok(()))
                 }
-                permit => (question.query.plain(), permit),
+                permit => {
+                    let bar = withheld.and_then(|one| thaw::bar_to_query(one, question.query, &tip.log));
+                    (question.query.plain(), permit.and(bar.map_or(Ok(()), Err)))
+                }
             };
             let is_public = tip.log.policy().is_none_or(|policy| policy.may_read(None));
             let until = |token: Token| if is_public { Time(u64::MAX) } else { token.expires };

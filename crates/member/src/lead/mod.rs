@@ -22,6 +22,7 @@ mod recheck;
 mod sites;
 pub(crate) mod steadiness;
 mod steer;
+mod thaw;
 mod time;
 
 pub(crate) use time::ends;

@@ -35,7 +35,7 @@ pub struct Header {
 pub struct Section {
     pub ns: NsId,
     pub first: Seq,
-    /// The batch's own time, except in catch-up.
+    /// The batch's own time, except in catch-up and for entries that [were withheld](Batch::was_withheld).
     pub time: Time,
     pub accepted: Stretch,
     /// Duplicates and refused writes, without payloads, judged after the accepted ones.
@@ -256,6 +256,12 @@ impl Batch {
             *at += section.accepted.len as usize + section.judged.len as usize;
             Some((section, start))
         })
+    }
+
+    /// Whether the section at this place holds entries that a recovery [withheld](keelway_recover::Withheld). Only
+    /// those are followed by another section of their namespace, the last of which resumes it.
+    pub fn was_withheld(&self, at: usize) -> bool {
+        matches!(self.header.sections.get(at..at + 2), Some([one, next]) if one.ns == next.ns)
     }
 
     /// The entries of a section that [`Batch::sections`] gave.

@@ -450,4 +450,10 @@ pub enum Got {
     /// Each floor, and how much of it is explained. Where a copy may not be whole, it is all or no answer.
     Explained(Vec<(NsId, Seq, Seq)>),
     Heads(Vec<keelway_format::Certified<keelway_format::Head>>),
+    /// A [`Got::Floors`] with what is withheld from the namespaces up to `next`. Only seeds of version 13 withhold anything.
+    Withheld {
+        withheld: Vec<keelway_recover::Withheld>,
+        floors: Vec<(NsId, Seq)>,
+        next: Option<NsId>,
+    },
 }

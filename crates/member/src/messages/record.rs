@@ -191,6 +191,8 @@ pub enum Row {
     Withdrawal(PublicKey, PublicKey),
     /// The bytes that an app has written and read through this node.
     Traffic(PublicKey),
+    /// A [`keelway_recover::Withheld`].
+    Withheld(NsId),
 }
 
 /// How far a node has come in making a decreed committee's namespaces those of the new era.
@@ -229,6 +231,7 @@ impl Row {
             | Copied(_) | Decree(_) | Range(..) | RosterHead | Turnover(_) | Approvals(_) | Unsettled(..)
             | Unapplied(..) | Spent(..) => FIRST,
             DataVersion | Withdrawal(..) | Traffic(_) => V0_6,
+            Withheld(_) => keelway_roster::version::V0_7,
         }
     }
 }

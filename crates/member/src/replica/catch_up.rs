@@ -143,7 +143,10 @@ impl Replica {
                 let mut rest = host.upkeep.retention.floors(from..=*self.committee.ids().end());
                 let floors = rest.by_ref().take(host.tuning.catch_up_bytes.div_ceil(FLOOR_BYTES)).collect();
                 let got = Got::Floors { floors, next: rest.next().map(|(ns, _)| ns) };
-                return answer(self.screen(fetch.envelope.to, got, &host.directory));
+                let got = self.screen(fetch.envelope.to, got, &host.directory);
+                let withheld = host.upkeep.withheld.within(from..=*self.committee.ids().end());
+                let withheld = withheld.filter(|one| one.era == self.seat.era() && may_copy(one.ns));
+                return answer(with_withheld(got, withheld, host.tuning.catch_up_bytes));
             }
             Want::Dropped(from) if self.committee.covers(from) => {
                 let (ids, limit) = (from..=*self.committee.ids().end(), host.tuning.catch_up_namespaces);
@@ -196,4 +199,26 @@ impl Replica {
         let epoch = if is_list && rule("core.list_after_index") { host.storage.hurry() } else { 0 };
         host.reads.push(epoch, reading);
     }
+}
+
+/// Adds to a page of floors what is withheld from its namespaces. The page ends early if that passes `max_bytes`.
+fn with_withheld<'a>(
+    got: Got,
+    all: impl Iterator<Item = &'a keelway_recover::Withheld>,
+    max_bytes: usize,
+) -> Got {
+    let Got::Floors { mut floors, mut next } = got else { return got };
+    let (mut withheld, mut bytes) = (Vec::new(), 0);
+    for one in all.filter(|_| rule("core.catch_up_carries_what_is_withheld")) {
+        bytes += borsh::object_length(one).expect("it has a length");
+        if next.is_some_and(|next| next <= one.ns) {
+            break;
+        } else if bytes > max_bytes && !withheld.is_empty() {
+            floors.retain(|(ns, _)| *ns < one.ns);
+            next = Some(one.ns);
+            break;
+        }
+        withheld.push(one.clone());
+    }
+    if withheld.is_empty() { Got::Floors { floors, next } } else { Got::Withheld { withheld, floors, next } }
 }

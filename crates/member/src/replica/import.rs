@@ -276,6 +276,12 @@ impl Replica {
                 import.survey.next_tickets = has_more.then_some(cursor);
             }
             Got::Floors { floors, next } => import.survey.add_floors(floors, next),
+            Got::Withheld { withheld, floors, next } => {
+                for one in withheld.into_iter().filter(|one| import.survey.must_copy(one.ns)) {
+                    host.upkeep.withheld.keep(one, &mut host.storage);
+                }
+                import.survey.add_floors(floors, next);
+            }
             Got::List { sizes, next } => {
                 let (mut sizes, token) = (import.survey.listed(sizes, next), host.out.token());
                 sizes.retain(|(ns, ..)| !host.is_decreed_away(*ns, self.committee));

@@ -284,7 +284,12 @@ impl Replica {
         if !batch.data.is_empty() && header.time < self.clock.tip && rule("core.log_time_never_falls") {
             return Check::Invalid("it turns log time back");
         }
-        if !header.sections.iter().all(|section| section.time == header.time && self.owns(section.ns)) {
+        let is_timely = |(at, section): (usize, &Section)| {
+            section.time == header.time || (section.time < header.time && batch.was_withheld(at))
+        };
+        if !(header.sections.iter().enumerate().all(is_timely)
+            && header.sections.iter().all(|one| self.owns(one.ns)))
+        {
             return Check::Invalid("a section has another time, or a namespace of another committee");
         }
         let candidate = &mut self.slots[self.checked].candidate;

@@ -89,7 +89,7 @@ impl Survey {
         self.next_floor = next.and_then(|next| self.skip_settled(next));
     }
 
-    fn must_copy(&self, ns: NsId) -> bool {
+    pub fn must_copy(&self, ns: NsId) -> bool {
         self.committee.covers(ns) && !self.is_settled(ns)
     }
 

@@ -12,6 +12,9 @@ pub(crate) mod grounds;
 mod inherited;
 mod ranges;
 mod retention;
+mod withheld;
+
+pub use withheld::Withholdings;
 mod strays;
 
 pub use ranges::Selection;
@@ -136,6 +139,7 @@ pub struct Upkeep {
     seek_at: Option<Duration>,
     sought: BTreeSet<Prefix>,
     pub retention: Retentions,
+    pub withheld: Withholdings,
     unchecked: floors::Unchecked,
     /// Old uses of invitations that a policy lacks, with the epoch at which the index holds their entries.
     pub(crate) mends: BTreeMap<NsId, (u64, Vec<Entry>)>,
@@ -203,6 +207,7 @@ impl Upkeep {
     /// These namespaces have left the index. They may come back from another history, so none of their floors may wait.
     pub(crate) fn forgot(&mut self, gone: Vec<NsId>, storage: &mut Storage) {
         gone.iter().for_each(|ns| self.retention.forget(*ns, storage));
+        gone.iter().for_each(|ns| self.withheld.forget(*ns, storage));
         if rule("core.trims_go_with_their_namespace") {
             let gone = BTreeSet::from_iter(gone);
             self.unchecked.retain(|(_, (ns, ..))| !gone.contains(ns));
@@ -234,6 +239,7 @@ impl Upkeep {
     pub fn heed(&mut self, ns: NsId, entries: &[Entry], storage: &mut Storage) {
         self.retention.grew(ns, storage);
         for entry in entries {
+            self.withheld.heed(ns, entry, storage);
             for change in changes(entry) {
                 let floor = match *change {
                     Change::Trim { floor } => floor.min(entry.seq),

@@ -37,7 +37,7 @@ impl Enforced {
 /// The keys of a namespace's rows. They leave the index in one step with it, since nothing would find them after a
 /// stop, and the namespace may come back from another history.
 pub(super) fn rows_of(ns: NsId) -> Vec<Vec<u8>> {
-    let rows = [Row::Retained, Row::Floor, Row::Unexplained, Row::Inherited].into_iter();
+    let rows = [Row::Retained, Row::Floor, Row::Unexplained, Row::Inherited, Row::Withheld].into_iter();
     rows.filter(|_| rule("core.floors_go_with_their_namespace")).map(|row| encode(&row(ns))).collect()
 }
 

@@ -69,8 +69,10 @@ pub enum Rule {
     CoversChildren,
     /// It keeps each child whose majority answers unharmed.
     KeepsLiving,
-    /// A seed takes no Raft tail.
+    /// A seed's log takes no Raft tail, which is withheld until the `Resume`.
     CommittedOnly,
+    /// That `Resume` says that its era begins with the withheld entries.
+    ResumeNamesFirst,
     /// A seed extends the highest certified head among its sources.
     ExtendsCertifiedHeads,
     /// A later `Resume` outranks a longer copy.

@@ -51,6 +51,7 @@ pub const NEEDS: &[(Rule, &str)] = &[
         CommittedOnly,
         "nodes=5 founded=E,ABC heirs=1D victims=ABC writes=1 revokes=1 strays=1 deaths=2 recoveries=1",
     ),
+    (ResumeNamesFirst, "nodes=5 founded=E,ABC heirs=1D victims=ABC writes=2 strays=1 deaths=2 recoveries=1"),
     (
         ResumeOutranksSize,
         "nodes=4 founded=D,A heirs=1BC,1B victims=C writes=2 deaths=1 recoveries=2 unheard=1",

@@ -27,6 +27,7 @@ pub enum Broken {
     RevokedKeyWrites,
     NumberIsGivenTwiceWithoutResume,
     ReaderGoesOnAcrossAFork,
+    ReaderKeepsALostEntry,
     LivingChildIsReplaced,
     NoPlanCanBeMade,
     SeedLacksWhatAnAnsweringNodeHolds,
@@ -47,10 +48,11 @@ impl State {
         [members, outgoing].into_iter().any(|half| (quorum.by & self.decrees[d].lost).is_most_of(half))
     }
 
-    /// Whether two logs of a namespace are one, or part at a `Resume` that was signed for its committee's era.
+    /// Whether two logs of a namespace are one, or part at a `Resume` that was signed for its committee's era, or at an
+    /// entry that was withheld until then.
     pub(super) fn part_by_consent(&self, one: &Line, other: &Line) -> bool {
         let is_consent = |one: &Numbered| matches!(one.entry, Entry::Resume { era, .. } if era == self.era(one.group.into()));
-        one.parting(other).is_none_or(|pair| pair.iter().any(is_consent))
+        one.parting(other).is_none_or(|pair| pair.iter().any(|one| one.was_withheld || is_consent(one)))
     }
 }
 
@@ -132,9 +134,25 @@ impl Bounds {
                 {
                     return Some(Broken::ReaderGoesOnAcrossAFork);
                 }
+                let kept = self.kept_for(state.era(h), &ours).min(theirs.len());
+                if state.era(h) < state.era(g) && ours[..kept] != theirs[..kept] {
+                    return Some(Broken::ReaderKeepsALostEntry);
+                }
             }
         }
         None
+    }
+
+    /// How many entries a later log tells a reader of `era` that it may keep.
+    fn kept_for(&self, era: u8, later: &Line) -> usize {
+        let resumed = |entry| if let Entry::Resume { era, .. } = entry { Some(era) } else { None };
+        if era > 0 && later.entries().all(|entry| resumed(entry) != Some(era)) {
+            return 0;
+        }
+        let Some(at) = later.entries().position(|entry| resumed(entry) > Some(era)) else {
+            return later.len();
+        };
+        at - usize::from(at > 0 && later[at - 1].was_withheld && self.has(Rule::ResumeNamesFirst))
     }
 
     /// Whether a reader that has read `seen` in `era` goes on in a later era's log.

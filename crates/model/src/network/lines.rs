@@ -14,6 +14,8 @@ pub struct Numbered {
     pub group: u8,
     pub at: Option<u8>,
     pub entry: Entry,
+    /// Whether it landed together with the next entry, which is a `Resume`.
+    pub was_withheld: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -70,7 +72,15 @@ impl Bounds {
                 }
                 Entry::Birth | Entry::Joint(_) | Entry::Leave | Entry::Carve => false,
             };
-            line.0.extend(is_its.then_some(Numbered { group: g as u8, at: Some(at), entry: *entry }));
+            let numbered = Numbered { group: g as u8, at: Some(at), entry: *entry, was_withheld: false };
+            if let Entry::Resume { ns: NS, era, .. } = *entry
+                && is_its
+                && state.decree_of(g).withholds
+                && line.resumed().0 < era
+            {
+                line.0.push(Numbered { entry: Entry::Write, was_withheld: true, ..numbered });
+            }
+            line.0.extend(is_its.then_some(numbered));
         }
         line
     }
@@ -84,7 +94,7 @@ impl Bounds {
             return Line::default();
         }
         let mut line = self.line(state, source.group.into(), source.len, ns);
-        let unsaved = Numbered { group: source.group, at: None, entry: Entry::Write };
+        let unsaved = Numbered { group: source.group, at: None, entry: Entry::Write, was_withheld: false };
         line.0.extend(std::iter::repeat_n(unsaved, source.unsaved.into()));
         line
     }

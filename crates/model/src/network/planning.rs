@@ -98,6 +98,11 @@ impl Bounds {
                 next.broken = Some(Broken::NoPlanCanBeMade);
             }
             decree.seed[usize::from(ns)] = best;
+            let has_tail = |(g, group): (usize, &Group)| {
+                let source = |node: usize| Source { group: g as u8, len: group.held[node], unsaved: 0 };
+                (heard & group.strays).iter().any(|node| read(&source(node))[..] == read(&best)[..])
+            };
+            decree.withholds |= ns == NS && state.all().any(has_tail);
         }
         for (h, group) in state.all().filter(|_| decree.covers(self.roster)) {
             next.groups[h].is_forgotten |= decree.known.proven[h] < group.last_joint(group.len);

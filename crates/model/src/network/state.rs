@@ -124,6 +124,8 @@ pub struct Decree {
     pub is_ready: bool,
     pub has_begun: bool,
     pub seed: [Source; IDS as usize],
+    /// Whether one write, which a source held uncommitted after the seed's entries, lands just before the `Resume`.
+    pub withholds: bool,
     /// All that the plan's sources knew.
     pub known: Facts,
 }

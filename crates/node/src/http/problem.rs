@@ -65,12 +65,13 @@ impl From<ReadError> for Problem {
             ReadError::Timeout(doubt) => doubt.into(),
             ReadError::Outdated => NotYet::Outdated.into(),
             ReadError::Stopped => Doubt::Stopped.into(),
-            ReadError::Frozen { era } => NotYet::Frozen { era }.into(),
+            ReadError::Frozen { era } | ReadError::Undecided { era, .. } => NotYet::Frozen { era }.into(),
             ReadError::Diverged { recovery: Some(ref recovery), .. } => {
-                let Recovery { decree, cursor } = &**recovery;
-                let hint = "undo the entries from `next` on, and read again with `next`, `era` and `lineage`";
+                let Recovery { decree, kept, cursor } = &**recovery;
+                let hint = "undo the entries after `kept`, and read again with `next`, `era` and `lineage`";
                 let problem = new(StatusCode::CONFLICT, hint);
                 problem
+                    .with("kept", *kept)
                     .with("next", cursor.seq + 1)
                     .with("era", cursor.lineage.written_in())
                     .with("lineage", cursor.lineage.to_string())
@@ -164,6 +165,12 @@ impl From<NotYet> for Problem {
             }
             NotYet::NoWithdrawals => {
                 forbidden("have an admin turn on `withdrawals`, then send the same write")
+            }
+            NotYet::Withheld { era, kept, last } => {
+                early("sign it again with a client, which names these numbers")
+                    .with("era", era)
+                    .with("kept", kept)
+                    .with("last_seq", last)
             }
             NotYet::Blocked => forbidden("ask the operator"),
             NotYet::DiskFull => new(StatusCode::INSUFFICIENT_STORAGE, "send the same write later"),

@@ -76,6 +76,12 @@ pub enum Note {
     Doubted(keelway_format::Write),
     /// An entry of the roster that [must last](keelway_roster::Record::lasts).
     Lasting(keelway_format::Entry),
+    /// Entries in a batch that it does not know to be committed. This kind and the next two are of version 13.
+    Unsettled(crate::Committed),
+    /// What it holds back from a frozen namespace, or had not settled when a decree stopped its replica.
+    Withheld(crate::Withheld),
+    /// Its copies hold all that this committee of this era has stamped before `time`.
+    Settled { committee: Prefix, era: Era, time: Time },
 }
 
 impl Record {

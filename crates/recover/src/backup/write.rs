@@ -75,6 +75,7 @@ impl Backup {
         let tickets = tickets.into_iter().chain(unapplied.tickets.iter().copied());
         preface.extend(tickets.map(|ticket| Record::Ticket(Box::new(ticket))));
         let notes = notes.into_iter().chain(unapplied.doubted.iter().cloned().map(Note::Doubted));
+        let notes = notes.chain(unapplied.unsettled.iter().cloned().map(Note::Unsettled));
         preface.extend(notes.map(|note| Record::Note(Box::new(note))));
         let has_roster = range.holds(network);
         Self {

@@ -6,11 +6,12 @@
 mod cut;
 mod sites;
 mod splice;
+mod tails;
 
 pub(super) use sites::Sites;
 
 use super::lasting::{Sightings, Source};
-use super::revocations::{Lost, Revocations, vouched_for};
+use super::revocations::{Lost, Revocations};
 use super::succession::Account;
 use crate::backup::check::{Checker, Fault};
 use crate::backup::expiry::Expiry;
@@ -66,8 +67,10 @@ pub struct Taken {
     pub passed_over: Vec<PassedOver>,
     /// What the copies have taken away and the seeds do not say. Owners repeat it before their namespaces open.
     pub revocations: Vec<LostRevocation>,
-    /// More such changes, whose signatures hold. No copy shows that they counted, or they are not safe to repeat unasked.
+    /// More such changes, whose signatures hold. No copy shows that they counted, so the owners must decide.
     pub unjudged: Vec<Write>,
+    /// The numbers of the entries that the new committees hold back until the owners resume their namespaces.
+    pub withheld: BTreeMap<NsId, std::ops::Range<Seq>>,
 }
 
 pub(super) struct Backups<R> {
@@ -81,7 +84,21 @@ pub(super) struct Backups<R> {
     unjudged: Vec<Write>,
 }
 
+/// The copy that a seed takes.
+struct Chosen {
+    /// The position of its backup.
+    at: usize,
+    claim: Claim,
+    /// Its last entry that is not part of an atomic batch which it ends inside.
+    kept: Seq,
+}
+
 impl Claim {
+    fn of_creation(ns: NsId) -> Self {
+        let (root, resumed, is_retained, head, drops) = Default::default();
+        Self { ns, size: 1, root, resumed, floor: 1, is_retained, head, is_usable: true, drops }
+    }
+
     fn rank(&self) -> (Era, Seq) {
         (if rule("recover.resume_outranks_size") { self.resumed } else { 0 }, self.size)
     }
@@ -218,7 +235,7 @@ impl<R: Read + Seek> Backups<R> {
         copies: &[(usize, Copy)],
         checker: &mut Checker,
         mut take: impl FnMut(&Data) -> Result<(), Error>,
-    ) -> Result<Option<(usize, Claim)>, Error> {
+    ) -> Result<Option<Chosen>, Error> {
         let mut offers = splice::offers((&self.names, &mut self.readers), copies)?;
         let merit = |one: &Offer| (one.claim.rank(), Reverse((one.is_spliced(), one.claim.floor, one.at)));
         offers.sort_by_key(merit);
@@ -238,7 +255,8 @@ impl<R: Read + Seek> Backups<R> {
         };
         best.read((names, readers), take)?;
         checker.end().map_err(|fault| explain(names, fault))?;
-        Ok(Some((best.at, best.claim)))
+        let kept = cut.map_or(best.claim.size, |cut| cut.first - 1);
+        Ok(Some(Chosen { at: best.at, claim: best.claim, kept }))
     }
 
     /// Of the copies that differ from `fullest` only in what its retention has let go by now, the one that keeps least.
@@ -265,10 +283,11 @@ impl<R: Read + Seek> Backups<R> {
     }
 
     /// Writes the seeds of the decree's committees, and fills in their hashes. The roster's ends with `rotations`.
+    /// `withholds` says whether the network's version lets its nodes hold entries back.
     pub fn merge(
         mut self,
         (decree, pins): (&mut Decree, &super::decree::Pins),
-        rotations: &[Entry],
+        (rotations, withholds): (&[Entry], bool),
         (directory, spread): (&Directory, Spread),
         out: impl io::Write,
     ) -> Result<(Taken, Sources), Error> {
@@ -283,11 +302,21 @@ impl<R: Read + Seek> Backups<R> {
                 doubted.entry(write.body.ns).or_default().doubt(write);
             }
         }
-        self.ahead.entry(self.network).or_default();
+        let (mut tails, settled) = self.tails(directory);
+        tails.retain(|ns, _| *ns != self.network && withholds);
+        for ns in tails.keys().chain([&self.network]) {
+            self.ahead.entry(*ns).or_default();
+        }
         while let Some((ns, copies)) = self.ahead.pop_first() {
             let owner = committees.longest(ns).filter(|(_, new)| new.replaces(&Prefix::whole(ns)));
             if let Some((&committee, _)) = owner {
-                let doubted = doubted.remove(&ns).filter(|_| ns != self.network);
+                let (mut doubted, mut tails) = (
+                    doubted.remove(&ns).filter(|_| ns != self.network),
+                    tails.remove(&ns).unwrap_or_default(),
+                );
+                for write in tails.changes().filter(super::is_repeated) {
+                    doubted.get_or_insert_default().doubt(&write);
+                }
                 let may_differ = doubted.is_some()
                     || copies.iter().any(|(_, copy)| {
                         copy.is_damaged()
@@ -296,13 +325,22 @@ impl<R: Read + Seek> Backups<R> {
                             || copy.claim.resumed != copies[0].1.claim.resumed
                     });
                 let (mut seeded, mut left_out) = (Revocations::default(), doubted.unwrap_or_default());
-                let best = self.take_best(&copies, &mut checker, |data| {
+                let creation = tails.creation(ns, self.network).filter(|_| copies.is_empty());
+                let mut seed = |data: &Data| {
                     if may_differ {
                         seeded.take(data);
                     }
+                    tails.see_seeded(data);
                     seeds.add(committee, piece(ns, data))
-                })?;
-                let best = best.as_ref().map(|(at, claim)| (*at, claim));
+                };
+                let chosen = self.take_best(&copies, &mut checker, &mut seed)?;
+                let created = creation.map(|entry| {
+                    let runs = vec![Run::of(entry.time, [&entry.write])];
+                    seed(&Data::Entries(Entries { first: 1, runs, old_through: None }))
+                        .map(|()| Claim::of_creation(ns))
+                });
+                let created = created.transpose()?;
+                let best = chosen.as_ref().map(|best| (best.at, &best.claim));
                 for entry in rotations.iter().filter(|_| ns == self.network) {
                     let runs = vec![Run { time: entry.time, count: 1, writes: encode(&entry.write).into() }];
                     seeds.add(committee, Piece::Entries { ns, first: entry.seq, runs, old_through: None })?;
@@ -325,12 +363,24 @@ impl<R: Read + Seek> Backups<R> {
                 if let Some((_, best)) = best {
                     copies.iter().for_each(|(_, copy)| left_out.take_leave(&copy.claim, best));
                 }
-                let Lost { mut proved, unjudged, barring } = left_out.lost(&seeded);
-                proved.extend(
-                    best.map(|(_, best)| vouched_for(best, barring, decree.era)).into_iter().flatten(),
-                );
-                taken.revocations.extend(proved.iter().filter_map(|write| seeded.seal(write)));
-                taken.unjudged.extend(unjudged);
+                let lost = left_out.lost(&seeded);
+                if let Some(seed) = best.map(|(_, best)| best).or(created.as_ref()) {
+                    let writes = lost.for_owners(seed, decree.era);
+                    taken.revocations.extend(writes.iter().filter_map(|write| seeded.seal(write)));
+                    let whole = copies.iter().zip(&kept).filter(|(_, is_kept)| **is_kept);
+                    let whole = Vec::from_iter(whole.map(|((at, copy), _)| (*at, copy)));
+                    let settled = |at| settled.get(&(at, directory.owner(ns).committee)).copied();
+                    let last_kept = chosen.as_ref().map_or(1, |best| best.kept);
+                    let withheld =
+                        tails.choose((seed, decree.era), &whole, settled, (lost.handovers(), last_kept));
+                    if withholds && !withheld.is_empty() {
+                        mark("recover.entries_are_withheld");
+                        let numbers = seed.size + 1..seed.size + 1 + withheld.tail_entries();
+                        taken.withheld.extend((!numbers.is_empty()).then_some((ns, numbers)));
+                        seeds.add(committee, Piece::Withheld(Box::new(withheld)))?;
+                    }
+                }
+                taken.unjudged.extend(lost.unjudged);
                 for ((at, Copy { claim, .. }), is_kept) in copies.iter().zip(kept) {
                     let (digest, coverage) =
                         held.entry((committee, *at)).or_insert((Hash::default(), Coverage::All));

@@ -91,7 +91,8 @@ pub struct Findings {
     pub known: Option<Named>,
 }
 
-/// Entries in one member's log that it does not know to be committed. The plan has them only if another member knew.
+/// Entries in one member's log that it does not know to be committed. The plan has them if another member knew, or else
+/// [withholds](crate::Withheld) them if it can.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unsettled {
     pub node: PublicKey,
@@ -255,8 +256,9 @@ pub fn plan(
     }
 
     let origins = backups.origins();
+    let withholds = roster.fold.version() >= keelway_roster::version::V0_7;
     let (taken, sources) =
-        backups.merge((&mut decree, &pins), &rotations, (&directory, options.spread), seed)?;
+        backups.merge((&mut decree, &pins), (&rotations, withholds), (&directory, options.spread), seed)?;
     let unheard = unheard(&caller.holdings(&nodes, &decree.committees)?, &sources);
     if !unheard.0.is_empty() && rule("recover.plans_hear_every_node") {
         return Err(Error::NeedsBackups(unheard));

@@ -1,49 +1,37 @@
-//! Finds what the copies of a namespace have taken away, and its seed does not say: revocations, changes of owners and
-//! overseers, a deletion, strangers' access, and the entries below a floor. Its owners repeat those before it opens.
+//! Finds what the copies of a namespace say and its seed does not, by the rules of [`Loss`]. Its owners repeat or
+//! overrule that before it opens.
 
 use crate::backup::Claim;
 use crate::backup::read::Data;
 use keelway_format::{
-    Action, Body, Change, Entry, Era, Hash, Hashed, LostRevocation, Order, Setting, Time, Write, WriteId,
+    Action, Change, DecreeProof, Entry, Era, Hash, Hashed, LostRevocation, Run, Setting, Time, Write,
     check_writes,
 };
-use keelway_log::Policy;
+use keelway_log::{Loss, Policy, Resumption};
 use keelway_marks::rule;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Whether a plan looks for this write among what its seed lacks.
+/// Whether a plan looks for this write among what its seed lacks. A setting that lapses still overrules an earlier one.
 pub(crate) fn is_repeated(write: &Write) -> bool {
-    let is_change = matches!(write.body.action, Action::Change(_));
-    is_change
-        && (is_repeated_whole(write)
-            || is_only_printed(write)
-            || ACCESS.iter().any(|one| word_on(one, write).is_some()))
+    matches!(&write.body.action, Action::Change(change) if Loss::of(change) != Loss::Lapses || !change.settings().is_empty())
 }
 
+/// Whether the owners repeat it from the signed write. Of the others only the last word counts, which the stewards give.
 fn is_repeated_whole(write: &Write) -> bool {
-    matches!(
-        write.body.action.changes(),
-        [Change::Revoke { .. }
-            | Change::Withdraw { .. }
-            | Change::SetOwners(_)
-            | Change::SetOverseers { .. }
-            | Change::Delete]
-    )
+    matches!(write.body.action.changes(), [change] if Loss::of(change) == Loss::IsRepeated && change.settings().is_empty())
 }
 
-/// Whether it takes something away that only the owners can weigh, since the entries before it may be lost too.
-fn is_only_printed(write: &Write) -> bool {
-    let is_it = |setting: &Setting| matches!(setting, Setting::Recovery(_) | Setting::App(None));
-    matches!(write.body.action.changes(), [change] if *change == Change::Close || change.settings().iter().any(is_it))
+/// What a write sets. A takeover uses up the recovery commitment.
+fn words(write: &Write) -> impl Iterator<Item = Setting> {
+    write.body.action.changes().iter().flat_map(|change| match change {
+        Change::Recover(_) => vec![Setting::Recovery(None)],
+        other => other.settings().into_owned(),
+    })
 }
 
-/// The settings that keep strangers out.
-const ACCESS: [Setting; 2] = [Setting::Public(false), Setting::Open(false)];
-
-/// Whether a write keeps strangers out by this field, if it sets the field.
-fn word_on(barring: &Setting, write: &Write) -> Option<bool> {
-    let mut settings = write.body.action.changes().iter().flat_map(|change| change.settings().into_owned());
-    settings.rfind(|setting| setting.is_like(barring)).map(|setting| setting == *barring)
+/// Whether it is safe to repeat although it may never have been committed.
+fn keeps_strangers_out(setting: &Setting) -> bool {
+    matches!(setting, Setting::Public(false) | Setting::Open(false))
 }
 
 fn is_deletion(write: &Write) -> bool {
@@ -55,7 +43,7 @@ fn is_deletion(write: &Write) -> bool {
 pub(super) struct Revocations {
     histories: Vec<Vec<Entry>>,
     /// Committed writes of copies that have lost their beginnings.
-    strays: Vec<Write>,
+    strays: Vec<Entry>,
     /// Writes that may have followed the seed, and may never have been committed.
     doubted: Vec<Write>,
 }
@@ -65,10 +53,12 @@ pub(super) struct Revocations {
 pub(super) struct Lost {
     /// In order. Each write's signers had the right where it stood.
     pub proved: Vec<Write>,
-    /// Their signatures hold, but no copy shows that they counted, or they are not safe to repeat unasked.
+    /// Their signatures hold, but no copy shows that they counted. The owners must decide.
     pub unjudged: Vec<Write>,
-    /// Those of [`ACCESS`] that are the last word on their fields.
-    pub barring: Vec<Setting>,
+    /// A close, and the settings that are the last words on their fields, each with its stamp if that is known.
+    pub words: Vec<(Time, Change)>,
+    /// The committed changes that lead to the last word on the recovery commitment, if that is lost.
+    handovers: Vec<Entry>,
 }
 
 impl Revocations {
@@ -87,7 +77,7 @@ impl Revocations {
                 (_, Some(history)) if history.last().is_some_and(|last| last.seq < entry.seq) => {
                     history.push(Entry { write: entry.write.stripped(), ..*entry })
                 }
-                _ => self.strays.extend(is_repeated(&entry.write).then(|| entry.write.clone())),
+                _ => self.strays.extend(is_repeated(&entry.write).then(|| entry.clone())),
             }
         }
     }
@@ -126,7 +116,7 @@ impl Revocations {
         let seed = seed.histories.first().map_or(&[][..], Vec::as_slice);
         let held = seed.iter().map(|entry| &entry.write).filter(|write| is_repeated(write));
         let (mut known, mut lost) = (BTreeSet::<Hash>::from_iter(held.map(Write::hash)), Lost::default());
-        let committed = || self.histories.iter().flatten().map(|entry| &entry.write).chain(&self.strays);
+        let committed = || self.committed().map(|entry| &entry.write);
         if let Some(last) = seed.last() {
             let mut judge = |start: &[Entry], rest: &[Entry], known: &mut BTreeSet<Hash>| {
                 if rest.iter().any(|entry| is_lacking(&entry.write, known)) {
@@ -146,39 +136,97 @@ impl Revocations {
         }
         let rest = committed().chain(&self.doubted).filter(|write| is_repeated(write));
         lost.unjudged.extend(rest.filter(|write| known.insert(write.hash()) && is_signed(write)).cloned());
-        lost.barring = ACCESS.into_iter().filter(|barring| self.bars(barring, &lost.proved, seed)).collect();
-        let bars = |write: &Write| ACCESS.iter().any(|barring| word_on(barring, write) == Some(true));
-        lost.unjudged.retain(|write| is_repeated_whole(write) || is_only_printed(write) || bars(write));
-        lost.unjudged.extend(lost.proved.iter().filter(|write| is_only_printed(write)).cloned());
+        let stamps = BTreeMap::from_iter(
+            self.committed()
+                .filter(|entry| is_repeated(&entry.write))
+                .map(|entry| (entry.write.hash(), entry)),
+        );
+        let (mut saved, mut doubted) = (Vec::new(), Vec::new());
+        for write in &lost.proved {
+            match stamps.get(&write.hash()) {
+                Some(entry) => saved.push(*entry),
+                None => doubted.push(write),
+            }
+        }
+        saved.sort_by_key(|entry| entry.time);
+        lost.words = last_words(seed, &saved, &doubted);
+        if lost.words.iter().any(|(_, change)| change.recovery().is_some()) {
+            lost.handovers = handovers(&saved, self.committed());
+        }
+        let needs_decision = |write: &&Write| {
+            write.body.action.changes() == [Change::Close]
+                || (!is_repeated_whole(write) && !words(write).all(|setting| keeps_strangers_out(&setting)))
+        };
+        lost.unjudged.extend(doubted.into_iter().filter(needs_decision).cloned());
+        lost.unjudged
+            .retain(|write| write.body.action.changes().iter().any(|one| Loss::of(one) != Loss::Lapses));
         lost.proved.retain(is_repeated_whole);
         lost
     }
 
-    /// Whether a lost write that keeps strangers out is later than any other that sets its field. One whose stamp is
-    /// not known may be the latest, and counts only if it keeps them out.
-    fn bars(&self, barring: &Setting, lost: &[Write], seed: &[Entry]) -> bool {
-        let kept = seed.iter().filter(|entry| word_on(barring, &entry.write).is_some());
-        let words = lost.iter().filter_map(|write| {
-            let bars = word_on(barring, write)?;
-            let time =
-                self.histories.iter().flatten().find(|entry| entry.write == *write).map(|one| one.time);
-            Some((time.or(bars.then_some(Time(u64::MAX)))?, bars))
-        });
-        let last = kept.map(|entry| (entry.time, false)).chain(words).max_by_key(|(time, _)| *time);
-        last.is_some_and(|(_, bars)| bars)
+    fn committed(&self) -> impl Iterator<Item = &Entry> + Clone {
+        self.histories.iter().flatten().chain(&self.strays)
     }
 }
 
-/// What the stewards vouch that a seed of `era` needs beside the lost writes: the trim for a floor that its own entries
-/// may not explain, and the settings that kept strangers out. Nobody has signed these writes.
-pub(super) fn vouched_for(seed: &Claim, barring: Vec<Setting>, era: Era) -> impl Iterator<Item = Write> {
-    let needs_trim = !seed.drops.leave.is_empty() && rule("recover.floors_are_repeated");
-    let (ns, id) = (seed.ns, WriteId::Auto { deadline: Time(0), nonce: 0 });
-    let changes = needs_trim.then_some(Change::Trim { floor: seed.floor }).into_iter();
-    changes.chain(barring.into_iter().map(|setting| Change::set([setting]))).map(move |change| {
-        Body { order: Order::in_era(era, None), ..Body::new(ns, id, Action::change(change)) }
-            .with_shares(Vec::new())
-    })
+/// A lost close, and the lost settings that are later than any other of their fields. A doubted one has no stamp, and
+/// counts only if it keeps strangers out.
+fn last_words(seed: &[Entry], saved: &[&Entry], doubted: &[&Write]) -> Vec<(Time, Change)> {
+    let stamped =
+        |entry: &Entry, is_lost| Vec::from_iter(words(&entry.write).map(|one| (entry.time, one, is_lost)));
+    let kept = seed.iter().flat_map(|entry| stamped(entry, false));
+    let mut all = Vec::from_iter(kept.chain(saved.iter().flat_map(|entry| stamped(entry, true))));
+    all.sort_by_key(|(time, ..)| *time);
+    all.extend(
+        doubted
+            .iter()
+            .flat_map(|write| words(write))
+            .filter(keeps_strangers_out)
+            .map(|one| (Time(0), one, true)),
+    );
+    let last = BTreeMap::from_iter(all.into_iter().map(|word| (word.1.name(), word))).into_values();
+    let lost = last.filter(|(_, setting, is_lost)| *is_lost && Loss::of_setting(setting) != Loss::Lapses);
+    let close = saved.iter().find(|entry| entry.write.body.action.changes() == [Change::Close]);
+    let close = close.map(|entry| (entry.time, Change::Close));
+    lost.map(|(time, setting, _)| (time, Change::set([setting]))).chain(close).collect()
+}
+
+/// Those of the `saved` changes that name owners or a recovery commitment, with the changes that they wait for.
+fn handovers<'a>(saved: &[&'a Entry], committed: impl Iterator<Item = &'a Entry> + Clone) -> Vec<Entry> {
+    let mut all = Vec::new();
+    for entry in saved.iter().filter(|entry| DecreeProof::is_rotation(&entry.write)) {
+        let awaited = |Entry { seq, write, .. }: &&Entry| {
+            let id = write.body.order.predecessor()?.id;
+            let is_it = |other: &&Entry| {
+                other.seq < *seq && other.write.body.id.key(other.write.author()) == id.key(write.author())
+            };
+            let is_harmless = |other: &&Entry| {
+                !matches!(other.write.body.action.changes(), [] | [Change::Delete | Change::Trim { .. }])
+            };
+            committed.clone().find(is_it).filter(is_harmless)
+        };
+        let chain = Vec::from_iter(std::iter::successors(Some(*entry), awaited));
+        all.extend(chain.into_iter().rev().cloned());
+    }
+    all
+}
+
+impl Lost {
+    /// What the roster keeps for the owners of a seed of `era`. The stewards vouch for all but the proved writes, and
+    /// add the trim for a floor that the seed's own entries may not explain.
+    pub fn for_owners(&self, seed: &Claim, era: Era) -> Vec<Write> {
+        let needs_trim = !seed.drops.leave.is_empty() && rule("recover.floors_are_repeated");
+        let trim = needs_trim.then_some((Time(0), Change::Trim { floor: seed.floor }));
+        let vouched =
+            trim.into_iter().chain(self.words.clone()).map(|word| Resumption::vouched(seed.ns, era, word));
+        let doubted = self.unjudged.iter().flat_map(|write| write.body.action.changes());
+        let doubted = doubted.map(|change| Resumption::doubted(seed.ns, era, change));
+        self.proved.iter().cloned().chain(vouched).chain(doubted).collect()
+    }
+
+    pub fn handovers(&self) -> Vec<Run> {
+        self.handovers.iter().map(|entry| Run::of(entry.time, [&entry.write])).collect()
+    }
 }
 
 fn is_lacking(write: &Write, known: &BTreeSet<Hash>) -> bool {
@@ -206,7 +254,7 @@ fn rightful<'a>(entries: impl Iterator<Item = &'a Entry>) -> impl Iterator<Item 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use keelway_format::{FirstPolicy, Grants, NsId, Role, SecretKey, Signers};
+    use keelway_format::{Body, FirstPolicy, Grants, NsId, Role, SecretKey, Signers, WriteId};
 
     #[test]
     fn a_backup_cannot_invent_a_revocation() {

@@ -14,6 +14,8 @@ pub struct Copy {
     pub floor: Seq,
     /// Its policy entries, and the entries that are not trimmed.
     pub writes: BTreeMap<Seq, Hash>,
+    /// The entries after those, which the node does not know to be committed.
+    pub unsettled: BTreeMap<Seq, Hash>,
 }
 
 pub fn change_in(entry: &Entry) -> Option<&Change> {
@@ -75,7 +77,7 @@ impl Copy {
             };
             writes.insert(seq, write.hash());
         }
-        Ok(Self { resumed: last_resume(&stored.policy).0, size, floor, writes })
+        Ok(Self { resumed: last_resume(&stored.policy).0, size, floor, writes, unsettled: BTreeMap::new() })
     }
 
     /// All that the node knows to be committed. A decree may have stopped the replica before it had applied that.
@@ -91,6 +93,10 @@ impl Copy {
                 }
             }
         }
+        let unsettled = unapplied.iter().flat_map(|all| &all.unsettled).filter(|one| one.ns == ns);
+        let writes = unsettled.flat_map(|one| (one.first..).zip(one.run.decode().unwrap_or_default()));
+        let writes = writes.take_while(|(_, write)| write.resumed_era().is_none());
+        copy.unsettled.extend(writes.map(|(seq, write)| (seq, write.hash())));
         Ok(copy)
     }
 }

@@ -63,11 +63,16 @@ impl Follower {
             }
             Some(Err(ReadError::Diverged { recovery: Some(recovery), .. })) => {
                 mark("sim.reader_diverges");
-                let undone = self.log.split_off(&(recovery.cursor.seq + 1));
-                if let Some((seq, write)) = undone.range(2..).next() {
+                let undone = self.log.split_off(&(recovery.kept + 1));
+                if let Some((seq, write)) = undone.range(2..).next()
+                    && !world.truth.was_withheld(ns, recovery.cursor.era, *seq)
+                {
                     ledger.undo(ns, recovery.cursor.era, *seq, *write)?;
                 }
                 self.enter_era(recovery.cursor.era, ledger)?;
+                if recovery.kept < recovery.cursor.seq {
+                    self.log.clear();
+                }
                 Start::After(recovery.cursor)
             }
             Some(other) => return Err(world.stuck(&format!("following {ns:?} came to {other:?}"))),

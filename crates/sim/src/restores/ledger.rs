@@ -172,6 +172,23 @@ impl Ledger {
         owed.flat_map(|copy| &copy.writes).try_for_each(|(seq, write)| self.enter(ns, era, *seq, *write))
     }
 
+    /// The era must also keep the saved writes that follow the longest of these copies on its node's disk.
+    pub fn owe_tails(&mut self, ns: NsId, era: Era, copies: &[Copy]) -> Verdict {
+        let (former, best) = (self.era(ns), copies.iter().map(|copy| (copy.resumed, copy.size)).max());
+        let saved = self.logs.get(&(ns, former)).cloned().unwrap_or_default();
+        for copy in copies.iter().filter(|copy| Some((copy.resumed, copy.size)) == best && copy.size > 1) {
+            let is_next =
+                |((seq, write), next): &((&Seq, &Hash), Seq)| *seq == next && saved.get(seq) == Some(write);
+            for ((seq, write), _) in
+                copy.unsettled.range(copy.size + 1..).zip(copy.size + 1..).take_while(is_next)
+            {
+                mark("sim.saved_write_is_in_a_tail");
+                self.enter(ns, era, *seq, *write)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether the copy is the whole log of the namespace's present era, as far as anybody has seen that.
     pub fn is_held_by(&self, ns: NsId, copy: &Copy) -> bool {
         let (era, log) = (self.era(ns), self.logs.get(&(ns, self.era(ns))));

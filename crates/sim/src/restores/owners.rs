@@ -99,8 +99,14 @@ impl Run {
                 Err(is_open) => break is_open,
             };
             say!(self.world, Story, "-- the owner of {:?} sends {:?}", draft.ns, draft.action);
-            let sent = self.ledger.send(&mut self.world, user, None, draft);
-            if !matches!(self.world.await_outcome(sent)?, Outcome::Saved(_)) {
+            let sent = self.ledger.send(&mut self.world, user, None, draft.clone());
+            let mut outcome = self.world.await_outcome(sent)?;
+            if let Some(again) = draft.naming_what_was_kept(outcome) {
+                mark("sim.resumption_names_what_was_kept");
+                let sent = self.ledger.send(&mut self.world, user, None, again);
+                outcome = self.world.await_outcome(sent)?;
+            }
+            if !matches!(outcome, Outcome::Saved(_)) {
                 break false;
             }
             self.cheat(at);

@@ -13,6 +13,7 @@ use keelway_format::recovery::{self, Call};
 use keelway_format::{Decree, Era, NodeInfo, Prefix};
 use keelway_marks::mark;
 use keelway_recover::Error;
+use keelway_roster::version;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -126,6 +127,13 @@ impl Run {
             let live = nodes.iter().map(|node| Copy::on(&self.world, *node, ns));
             let copies = saved.map(Ok).chain(live).collect::<Result<Vec<_>, _>>()?;
             self.ledger.owe(ns, decree.era, &copies)?;
+            if ns != self.world.network && version::founded_at(&self.world.founding) >= version::V0_7 {
+                // A node's tail counts as of its backup.
+                let mut copies = copies;
+                let backed_up = files.iter().filter(|file| file.copies.contains_key(&ns)).count();
+                copies[backed_up..].iter_mut().for_each(|copy| copy.unsettled.clear());
+                self.ledger.owe_tails(ns, decree.era, &copies)?;
+            }
         }
         self.ledger.begun.push(decree.clone());
         self.wait(ms(0))

@@ -65,6 +65,9 @@ export function grantOf(given: Role[], keys: string[]): Change {
 /** Be it for this namespace or for an app's. */
 export const isGrant = ({ kind }: Change): boolean => ["grant", "grant_roles", "app_grant"].includes(kind);
 
+/** Whether it may let a frozen namespace go on. */
+export const thaws = ({ kind }: Change): boolean => kind === "resume" || kind === "recover";
+
 /** The one change that takes these roles from each key. */
 export const withdrawalOf = (roles: Role[], keys: string[]): Change => ({
   kind: "withdraw",

@@ -278,6 +278,7 @@ export const NotYet = variants({
   network_outdated: {},
   withdrawn: { at: u64 },
   no_withdrawals: {},
+  withheld: { era: u32, kept: u64, lastSeq: u64 },
 });
 export type NotYet = Value<typeof NotYet>;
 export const Verdict = variants({ saved: { seq: u64 }, refused: { why: Refusal } });

@@ -6,7 +6,7 @@
 import { batchFlaw, batchIn, type BatchLayout, saltDigest, saltOf, scanBatch } from "./batch.js";
 import { bool, decode, encode, hash, type Hash, Input, string, toBytes, u64 } from "./codec.js";
 import { Domain, hashing, toHex } from "./hash.js";
-import { isGrant, settingsOf } from "./settings.js";
+import { isGrant, thaws, settingsOf } from "./settings.js";
 import { isUsable, message, type Purpose, verify } from "./signature.js";
 import { Action, type Body, type Change, FirstPolicy, Invitation, LIMITS, NsId } from "./types.js";
 import {
@@ -296,7 +296,10 @@ export async function flaw(bytes: Uint8Array, network: string): Promise<Refusal 
     ascending(shares.map(({ key }) => key)) &&
     (signers.kind === "key" || !invitation);
   if (isStripped || !signersFit || !actionFits(action, ns)) return { kind: "malformed" };
-  if (order.kind === "since" && !(action.kind === "change" && isGrant(action.change)))
+  if (
+    order.kind === "since" &&
+    !(action.kind === "change" && (isGrant(action.change) || thaws(action.change)))
+  )
     return { kind: "malformed" };
   if (action.kind === "create" && ns !== network) {
     const named = action.policy.network;

@@ -198,6 +198,10 @@ impl Host {
             for gone in self.restore.decrees.unapplied.extract(|ns| selection.has(ns)) {
                 self.storage.delete(Row::Unapplied(gone.ns, gone.first));
             }
+            let withheld = self.upkeep.withheld.within(id.1.ids()).map(|one| one.ns);
+            for ns in Vec::from_iter(withheld.filter(|ns| selection.has(*ns))) {
+                self.member.upkeep.withheld.forget(ns, &mut self.member.storage);
+            }
         }
         // A part that a stop loses is sent again, so loading need not wait for the disk.
         let is_loading = matches!(progress, Progress::Loading { .. });

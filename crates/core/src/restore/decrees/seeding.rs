@@ -14,7 +14,7 @@ use keelway_member::messages::record::{Progress, Record, Seat};
 use keelway_member::replica::Birth;
 use keelway_member::upkeep;
 use keelway_raft::{Config, StartId};
-use keelway_recover::{Piece, SeedPart};
+use keelway_recover::{Piece, SeedPart, Withheld};
 use keelway_store::Remains;
 use std::collections::VecDeque;
 
@@ -34,7 +34,7 @@ impl Loading {
     pub fn new(id: RangeId, part: SeedPart, mut time: Time, host: &mut Host) -> Result<Self, &'static str> {
         let (mut header, mut writes) = (Header::default(), Writes::default());
         let (mut remains, mut floors, mut claimed) = (VecDeque::<Remains>::new(), Vec::new(), Vec::new());
-        let mut leaves = Vec::new();
+        let (mut leaves, mut withheld) = (Vec::new(), Vec::new());
         let is_pinned = part.pieces.last() == Some(&Piece::Pin);
         for piece in part.pieces {
             match piece {
@@ -52,6 +52,7 @@ impl Loading {
                 Piece::Floor { ns, floor } => floors.push((ns, floor)),
                 Piece::ClaimedFloor { ns, floor } => claimed.push((ns, floor)),
                 Piece::Leave { ns, entries } => leaves.push((ns, entries)),
+                Piece::Withheld(one) => withheld.push(*one),
                 Piece::Pin => {}
                 Piece::Ticket(ticket) => _ = host.member.apps.keep(*ticket, &mut host.member.storage),
             }
@@ -60,6 +61,8 @@ impl Loading {
         let stamps = header.sections.iter().map(|section| (section.ns, section.time));
         let stamps = stamps.chain(remains.iter().map(|part| (part.ns, part.time)));
         let stamps = stamps.chain(leaves.iter().map(|(ns, _)| (*ns, Time(0))));
+        let last_stamp = |one: &Withheld| one.tail.iter().chain(&one.handovers).map(|run| run.time).max();
+        let stamps = stamps.chain(withheld.iter().map(|one| (one.ns, last_stamp(one).unwrap_or_default())));
         for (ns, stamp) in stamps.chain(floors.iter().chain(&claimed).map(|(ns, _)| (*ns, Time(0)))) {
             if !range.replaces(&Prefix::whole(ns)) {
                 return Err("it holds a namespace of another committee");
@@ -67,6 +70,7 @@ impl Loading {
             time = time.max(stamp);
         }
         leaves.into_iter().for_each(|(ns, leave)| host.storage.keep_leave(ns, leave));
+        withheld.into_iter().for_each(|one| host.member.upkeep.withheld.keep(one, &mut host.member.storage));
         for part in &remains {
             host.member.spaces.want(
                 part.ns,

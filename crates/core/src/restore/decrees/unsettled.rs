@@ -2,10 +2,10 @@
 //!
 //! They become rows in the update that drops the replica. Those that it knew to be committed count as part of their
 //! namespaces until these are forgotten. Of the others, some may have been saved, and some may be a deposed leader's.
-//! No seed takes them, since nothing here tells which, so they become a file in the archive.
+//! They become a file in the archive, and are withheld until the range is forgotten, in case the stewards plan again.
 
 use crate::host::Host;
-use crate::restore::backup::unapplied_by;
+use crate::restore::backup::{unapplied_by, unsettled_by};
 use bytes::Bytes;
 use keelway_format::json::EntryJson;
 use keelway_format::{Entry, Era, NsId, Prefix};
@@ -13,6 +13,8 @@ use keelway_marks::rule;
 use keelway_member::messages::batch::Batch;
 use keelway_member::messages::record::Row;
 use keelway_member::replica::Replica;
+use keelway_recover::{Committed, Withheld};
+use keelway_roster::version::V0_7;
 use keelway_store::{Disk, StoreError};
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -55,6 +57,17 @@ impl Unsettled {
         for entries in Vec::from_iter(committed) {
             host.storage.put(Row::Unapplied(entries.ns, entries.first), &entries);
             host.restore.decrees.unapplied.add(entries);
+        }
+        let mut tails = BTreeMap::<NsId, Withheld>::new();
+        let unsettled =
+            unsettled_by(replica, host).filter(|one| host.era_of(one.ns) > era && host.version() >= V0_7);
+        for Committed { ns, first, run, .. } in unsettled {
+            let (size, kept) = (first - 1, first - 1);
+            tails.entry(ns).or_insert(Withheld { ns, era, size, kept, ..Withheld::default() }).tail.push(run);
+        }
+        for mut withheld in tails.into_values() {
+            withheld.shorten();
+            host.member.upkeep.withheld.keep(withheld, &mut host.member.storage);
         }
         for batch in replica.unsettled_batches() {
             if batch.entries_under(committee) > 0 && rule("core.unsettled_entries_are_kept") {

@@ -225,6 +225,11 @@ fn describe(
         json!({"key": node, "name": plan.name(node), "committee": committee, "entries": entries})
     });
     json["unrepeated"] = unrepeated.iter().cloned().filter_map(deed).collect();
+    json["withheld"] = taken
+        .withheld
+        .iter()
+        .map(|(ns, all)| json!({"ns": ns, "first_seq": all.start, "last_seq": all.end - 1}))
+        .collect();
     json["silent_urls"] = json!(strangers);
     json["postponed"] = json!(postponed);
     json["unseated"] = json!(Vec::from_iter(unseated.keys()));
@@ -257,7 +262,14 @@ fn show(
         let node = plan.name(node).map_or_else(|| node.to_string(), String::from);
         out.text(format_args!(
             "{node} holds {entries} more entries of committee {committee}, which it does not know to be committed. \
-             They may have been saved. It archives them, and the new era lacks them unless another backup holds them"
+             They may have been saved, and it archives them"
+        ))?;
+    }
+    let withheld: u64 = taken.withheld.values().map(|numbers| numbers.end - numbers.start).sum();
+    if withheld > 0 || !unsettled.is_empty() {
+        out.text(format_args!(
+            "The plan holds {withheld} such entries back, which get their numbers when the owners resume their namespaces. The \
+             new era lacks any others that no backup shows to be committed"
         ))?;
     }
     for Tail { ns, first, last, backup } in taken.tails.iter().take(LISTED) {

@@ -26,8 +26,8 @@ pub fn show(writes: &[Write], out: &mut Out) -> Result<()> {
     }
     if !writes.is_empty() {
         out.text(format_args!(
-            "No backup shows that those changes counted, or they need the owners' judgement. Tell the owners, who can \
-             run `keelway ns resume --shut`, repeat them and then resume"
+            "No backup shows that those changes counted. Unless one is among the entries that are held back, `keelway ns \
+             resume` asks the owners about it. Repeat those of the roster yourself"
         ))?;
     }
     Ok(())

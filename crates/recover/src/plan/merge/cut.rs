@@ -11,7 +11,7 @@ use std::io::{Read, Seek};
 
 /// The entries that a copy has of the batch that it ends inside.
 pub(super) struct Cut {
-    first: Seq,
+    pub first: Seq,
     last: Seq,
 }
 

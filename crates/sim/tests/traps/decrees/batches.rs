@@ -5,7 +5,7 @@ use keelway_format::{Action, Change, Setting, Write};
 use keelway_protocol::Outcome;
 
 /// The second batch had entries 15 to 114, and the recovered log ends at 49.
-fn with_a_cut_batch() -> Result<(Stage, SignedPlan, [Write; 2]), Failure> {
+fn frozen_with_a_cut_batch() -> Result<(Stage, SignedPlan, [Write; 2]), Failure> {
     let mut plan = two_committees(7);
     (plan.tuning.log_window_bytes, plan.tuning.index_every) = (1, ms(1));
     let mut stage = staged(plan, right())?;
@@ -30,9 +30,32 @@ fn with_a_cut_batch() -> Result<(Stage, SignedPlan, [Write; 2]), Failure> {
     stage.renew(&[A, B, C])?;
     let plan = stage.recover_with(PlanInputs { backups, ..PlanInputs::default() })?;
     stage.judge_afresh();
-    stage.reopen(G, 1)?;
-
     Ok((stage, plan, [whole, cut]))
+}
+
+fn with_a_cut_batch() -> Result<(Stage, SignedPlan, [Write; 2]), Failure> {
+    let (mut stage, plan, batches) = frozen_with_a_cut_batch()?;
+    stage.reopen(G, 1).map(|()| (stage, plan, batches))
+}
+
+#[test]
+fn a_reader_keeps_nothing_of_a_batch_that_a_recovery_cuts_short() {
+    const UNDOES: &str = "it undoes the whole batch, and goes on from the floor";
+    needs("core.cut_batches_are_not_read", UNDOES, || {
+        let (mut stage, ..) = frozen_with_a_cut_batch()?;
+        let (user, read) = (stage.via(G), Read::new(stage.app.ns).key(&stage.app.owner));
+        let cursor = keelway_protocol::Cursor::bare(stage.app.ns, 114, 0);
+        let id = stage.call(user, Command::Read(read.clone().start(Start::After(cursor)).follow().wait()));
+        stage.run_for(ms(3_000))?;
+        stage.reopen(G, 1)?;
+        stage.demand("the reader is stopped", |world| world.reading(id).end.is_some())?;
+        let Some(Err(ReadError::Diverged { recovery: Some(recovery), .. })) = stage.reading(id).end.clone()
+        else {
+            return expect(false, UNDOES);
+        };
+        expect((recovery.kept, recovery.cursor.seq) == (14, 49), UNDOES)?;
+        expect(stage.read(G, read.start(Start::After(recovery.cursor)))?.is_ok(), UNDOES)
+    });
 }
 
 #[test]

@@ -131,7 +131,10 @@ fn a_seed_carries_trims_retentions_deletions_and_the_ids_of_trimmed_writes() {
 }
 
 /// Three more bids are saved, and after `rest` the power is cut. The committee is recovered from `survivor`.
-fn recovered_after_a_power_cut(survivor: usize, rest: std::time::Duration) -> Result<Stage, Failure> {
+pub(super) fn recovered_after_a_power_cut(
+    survivor: usize,
+    rest: std::time::Duration,
+) -> Result<Stage, Failure> {
     let mut stage = staged(two_committees(7), right())?;
     ["second", "third", "last"].into_iter().try_for_each(|text| stage.bid(A, text).map(drop))?;
     stage.run_for(rest)?;
@@ -146,7 +149,7 @@ fn recovered_after_a_power_cut(survivor: usize, rest: std::time::Duration) -> Re
 fn a_survivor_that_has_crashed_since_its_last_checkpoint_gives_the_seed_every_entry() {
     needs("core.commits_are_journalled", WRONG_LOG, || {
         [A, B, C].into_iter().try_for_each(|survivor| {
-            recovered_after_a_power_cut(survivor, ms(1_000))?.end_in(
+            recovered_after_a_power_cut(survivor, ms(1_000))?.end_with_seed(
                 1,
                 G,
                 &["first", "second", "third", "last"],
@@ -161,7 +164,7 @@ fn so_does_one_that_crashes_a_moment_after_the_last_write() {
         let all = ["first", "second", "third", "last"];
         [A, B, C]
             .into_iter()
-            .try_for_each(|node| recovered_after_a_power_cut(node, ms(25))?.end_in(1, G, &all))
+            .try_for_each(|node| recovered_after_a_power_cut(node, ms(25))?.end_with_seed(1, G, &all))
     });
 }
 
@@ -176,7 +179,7 @@ fn a_survivor_archives_the_entries_that_it_does_not_know_to_be_saved() {
                 lines.lines().count() == 1 && lines.contains(r#""data":"last""#),
                 "the last bid is archived",
             )?;
-            stage.end_in(1, G, &["first", "second", "third"])?;
+            stage.end_in(1, G, &["first", "second", "third", "last"])?;
         }
         Ok(())
     });
@@ -359,12 +362,6 @@ fn a_revocation_that_the_survivor_does_not_know_to_be_saved_is_left_for_the_owne
             expect(counts == [1, 1], "the plan has the revocation")
         })
     });
-}
-
-#[test]
-#[ignore = "open: recovery-omits-last-half-second"]
-fn a_recovery_keeps_a_write_that_was_saved_as_the_power_failed() {
-    holds(|| recovered_after_a_power_cut(B, ms(2))?.end_in(1, G, &["first", "second", "third", "last"]));
 }
 
 #[test]

@@ -21,6 +21,7 @@ mod seating;
 mod stewards;
 mod storing;
 mod surveys;
+mod withheld;
 
 use crate::stage::*;
 use keelway_format::recovery::{Call, Step};
@@ -171,6 +172,13 @@ impl Stage {
         let read = self.read(via, Read { from: Start::Earliest, ..Read::new(app.ns).key(&app.owner) })?;
         self.tell(&format!("the log is {read:?}"));
         expect(read.is_ok_and(|read| read == payloads), WRONG_LOG)
+    }
+
+    /// As [`Stage::end_in`], and the frozen log must have these bids already.
+    fn end_with_seed(mut self, era: Era, via: usize, bids: &[&str]) -> Verdict {
+        self.judge_afresh();
+        self.expect_log(via, &self.app.clone(), bids)?;
+        self.end_in(era, via, bids)
     }
 
     fn has_archived(&self, node: usize, payload: &str) -> bool {

@@ -37,7 +37,7 @@ fn a_stop_during_a_replay_forgets_no_commit() {
         stage.start(B);
         stage.run_for(ms(3_000))?;
         stage.recover()?;
-        stage.end_in(1, G, &ALL)
+        stage.end_with_seed(1, G, &ALL)
     });
 }
 

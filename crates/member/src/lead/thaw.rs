@@ -1,0 +1,130 @@
+//! Lets a frozen namespace go on from which a recovery has [withheld](Withheld) something.
+//!
+//! The withheld entries and the write that resumes the namespace go into one batch, so neither lands without the other.
+//! They keep their stamps, so each run has a section of its own.
+
+use crate::spaces::Tip;
+use keelway_format::{Change, Decline, Hashed, IdKey, NotYet, Run, Seen, Time, Write, wire::Query};
+use keelway_log::{Decision, Known, Log};
+use keelway_marks::rule;
+use keelway_recover::Withheld;
+use std::collections::BTreeMap;
+
+/// A resumption or a takeover that may land, with the writes that may go before it.
+pub(super) struct Thaw {
+    /// Each has its stamp, and says whether it is of the tail.
+    writes: Vec<(Time, Hashed, bool)>,
+}
+
+fn is_frozen(withheld: &Withheld, log: &Log) -> bool {
+    log.size() == withheld.size && log.policy().is_some_and(|policy| policy.is_frozen(withheld.era))
+}
+
+fn takes_over(write: &Write) -> bool {
+    matches!(write.body.action.changes(), [Change::Recover(_)])
+}
+
+/// Whether the write would resume the namespace, and must then say which entries were kept.
+fn must_name_kept(withheld: &Withheld, write: &Write, log: &Log) -> bool {
+    let has_more = !withheld.tail.is_empty() || (takes_over(write) && !withheld.handovers.is_empty());
+    write.resumed_era() == Some(withheld.era)
+        && (has_more || withheld.kept < withheld.size)
+        && is_frozen(withheld, log)
+}
+
+/// Whether the write says so rightly. After a batch that was cut it also expects its number.
+pub(super) fn releases(withheld: &Withheld, write: &Write, log: &Log) -> bool {
+    let Withheld { kept, size, .. } = *withheld;
+    (write.body.kept(), write.body.expect_seq) == (Some(kept), (kept < size).then_some(size + 1))
+        && must_name_kept(withheld, write, log)
+        && !is_former_heir(withheld, write)
+}
+
+fn is_former_heir(withheld: &Withheld, write: &Write) -> bool {
+    matches!((write.body.action.changes(), &withheld.heirs),
+        ([Change::Recover(owners)], Some(heirs)) if !heirs.contains(&owners.commitment()))
+}
+
+/// Why a leader holds back a write that has no verdict yet, and that [`Thaw`] has not taken.
+pub(super) fn objection(withheld: Option<&Withheld>, write: &Write, log: &Log) -> Option<NotYet> {
+    match withheld {
+        Some(withheld) if is_former_heir(withheld, write) => Some(NotYet::NotEntitled),
+        Some(withheld) if releases(withheld, write, log) => Some(NotYet::NotEntitled),
+        Some(withheld @ &Withheld { era, kept, size, .. }) if must_name_kept(withheld, write, log) => {
+            Some(NotYet::Withheld { era, kept, last: size })
+        }
+        // Its signers may have believed a gateway that lied.
+        _ => {
+            let is_false = write.body.kept().is_some_and(|kept| kept != log.size())
+                && log.policy().is_some_and(|policy| Some(policy.era()) < write.resumed_era());
+            is_false.then_some(NotYet::NotEntitled)
+        }
+    }
+}
+
+/// A log that ends inside an atomic batch has no entry to read, and only its `Resume` will tell readers what to undo.
+pub(super) fn bar_to_query(withheld: &Withheld, query: Query, log: &Log) -> Option<Decline> {
+    let reads = matches!(query.plain(), Query::Read { .. } | Query::Follow)
+        && !query.locates()
+        && query != Query::TIME;
+    (reads
+        && withheld.kept < withheld.size
+        && is_frozen(withheld, log)
+        && rule("core.cut_batches_are_not_read"))
+    .then_some(Decline::NotYet(NotYet::Frozen { era: withheld.era }))
+}
+
+impl Thaw {
+    /// None unless `write` releases what is withheld. Only those who may be entitled cost the leader any work.
+    pub fn of(withheld: &Withheld, write: &Hashed, log: &Log) -> Option<Self> {
+        let is_entitled = || match write.body.action.changes() {
+            [Change::Recover(owners)] if withheld.heirs.is_some() => owners.are_signers(&write.signers),
+            _ => log.policy().is_some_and(|policy| policy.entitles(write)),
+        };
+        if !(releases(withheld, write, log) && is_entitled()) {
+            return None;
+        }
+        let of = |runs: &[Run], is_tail| {
+            let writes = |run: &Run| Hashed::all(run.writes().unwrap_or_default()).collect::<Vec<_>>();
+            Vec::from_iter(
+                runs.iter().flat_map(|run| writes(run).into_iter().map(move |one| (run.time, one, is_tail))),
+            )
+        };
+        let handovers = if takes_over(write) { &withheld.handovers[..] } else { &[] };
+        Some(Self { writes: [of(&withheld.tail, true), of(handovers, false)].concat() })
+    }
+
+    /// Those whose IDs must be looked up.
+    pub fn writes(&self) -> impl Iterator<Item = &Hashed> {
+        self.writes.iter().map(|(_, write, _)| write)
+    }
+
+    /// The most of its writes that the namespace accepts, and after which it accepts `thaw` at `now`. So the former
+    /// owners' resumption stops short of a change of owners. None if `thaw` cannot land at all.
+    pub fn before(&self, thaw: &Hashed, tip: &Tip, now: Time) -> Option<Vec<(Time, &Hashed)>> {
+        let (mut log, mut ids) = (tip.log.clone(), BTreeMap::<IdKey, Seen>::new());
+        let known = |ids: &BTreeMap<IdKey, Seen>, write: &Hashed| {
+            let Known { own, predecessor } = tip.known(write);
+            let is_here = write.after.is_some_and(|key| ids.contains_key(&key));
+            Known { own: ids.get(&write.id_key()).copied().or(own), predecessor: predecessor || is_here }
+        };
+        let lands = |log: &Log, ids: &_| log.judge(thaw, now, known(ids, thaw)) == Decision::Accept;
+        let (mut taken, mut most, mut last, mut has_gap) = (Vec::new(), None, tip.applied_time, false);
+        for (time, write, is_tail) in &self.writes {
+            let time = last.max(*time).min(now);
+            let is_accepted = log.judge_numbered(write, time, known(&ids, write)) == Decision::Accept;
+            has_gap |= *is_tail && (!is_accepted || tip.may_be_a_repeat(write));
+            if !is_accepted || tip.may_be_a_repeat(write) || (*is_tail && has_gap) {
+                continue;
+            }
+            if !write.body.action.changes().is_empty() && lands(&log, &ids) {
+                most = Some(taken.len());
+            }
+            ids.extend(write.rows_at(log.append(write, time, |_, _| ())));
+            taken.push((time, write));
+            last = time;
+        }
+        taken.truncate(if lands(&log, &ids) { taken.len() } else { most? });
+        Some(taken)
+    }
+}

@@ -1,0 +1,197 @@
+//! Chooses what the new committee [withholds](Withheld) from each namespace: the last entries that some node had stored
+//! and did not know to be committed.
+
+use super::Backups;
+use crate::backup::read::{Copy, Data};
+use crate::backup::{Claim, Note};
+use crate::withheld::Withheld;
+use keelway_format::{
+    Action, Change, Directory, Entry, Era, Hash, Hashed, NsId, Prefix, Run, Seq, Time, Write, check_writes,
+};
+use keelway_log::{Decision, Known, Log};
+use keelway_marks::rule;
+use std::collections::BTreeMap;
+
+/// What the backups note of one namespace, by their positions.
+#[derive(Default)]
+pub(super) struct Tails {
+    unsettled: BTreeMap<usize, BTreeMap<Seq, Run>>,
+    withheld: BTreeMap<usize, Withheld>,
+    /// The last run in the seed so far.
+    last_seeded: Option<Run>,
+}
+
+/// For each backup and each committee in its present era, the time before which the backup lacks nothing of it.
+pub(super) type Settled = BTreeMap<(usize, Prefix), Time>;
+
+impl<R> Backups<R> {
+    pub(super) fn tails(&self, directory: &Directory) -> (BTreeMap<NsId, Tails>, Settled) {
+        let (mut tails, mut settled) = (BTreeMap::<NsId, Tails>::new(), Settled::new());
+        for (at, reader) in self.readers.iter().enumerate() {
+            for note in &reader.notes {
+                match *note {
+                    Note::Unsettled(ref one) => {
+                        let runs = tails.entry(one.ns).or_default().unsettled.entry(at).or_default();
+                        runs.insert(one.first, one.run.clone());
+                    }
+                    Note::Withheld(ref one) => {
+                        _ = tails.entry(one.ns).or_default().withheld.insert(at, one.clone())
+                    }
+                    Note::Settled { committee, era, time } if era == directory.era_at(&committee) => {
+                        let latest = settled.entry((at, committee)).or_default();
+                        *latest = time.max(*latest);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        (tails, settled)
+    }
+}
+
+impl Tails {
+    pub fn see_seeded(&mut self, data: &Data) {
+        if let Data::Entries(entries) = data {
+            self.last_seeded = entries.runs.last().cloned();
+        }
+    }
+
+    /// The changes that stopped replicas have left, and that no other note shows.
+    pub fn changes(&self) -> impl Iterator<Item = Write> {
+        let runs = self.withheld.values().flat_map(|one| &one.tail);
+        runs.flat_map(|run| run.writes().unwrap_or_default())
+    }
+
+    /// The creation of a namespace that no backup has a copy of. Entry 1 holds no data, so it need not be held back.
+    pub fn creation(&self, ns: NsId, network: NsId) -> Option<Entry> {
+        self.candidates().filter_map(|(_, runs)| runs.get(&1).cloned()).find_map(|run| {
+            let write = Hashed::new(sound(&run, ns).into_iter().next()?);
+            let is_accepted = Log::new(network, ns).judge(&write, run.time, Known::NEW) == Decision::Accept;
+            is_accepted.then_some(Entry { seq: 1, time: run.time, write: write.write })
+        })
+    }
+
+    fn candidates(&self) -> impl Iterator<Item = (Option<usize>, BTreeMap<Seq, Run>)> {
+        let runs = |one: &Withheld| one.numbered().map(|(first, run)| (first, run.clone())).collect();
+        let unsettled = self.unsettled.iter().map(|(at, runs)| (Some(*at), runs.clone()));
+        unsettled.chain(self.withheld.values().map(move |one| (None, runs(one))))
+    }
+
+    /// What to withhold from `seed` in `era`. `copies` are those that it holds all of. `settled` gives the time before
+    /// which a backup lacks nothing of the namespace's committee. `handovers` and `kept` are as in [`Withheld`].
+    pub fn choose(
+        &self,
+        (seed, era): (&Claim, Era),
+        copies: &[(usize, &Copy)],
+        settled: impl Fn(usize) -> Option<Time>,
+        (handovers, kept): (Vec<Run>, Seq),
+    ) -> Withheld {
+        let (ns, size) = (seed.ns, seed.size);
+        let last_in = |at: usize| {
+            let copy = copies.iter().find(|(backup, _)| *backup == at);
+            copy.map(|(_, copy)| copy.last()).or((size == 1).then_some(0))
+        };
+        let is_whole = |(_, copy): &&(usize, &Copy)| copy.claim.is_usable && !copy.is_damaged();
+        let dead_before = copies.iter().filter(is_whole).filter_map(|(at, _)| settled(*at)).max();
+        let unsettled = self.unsettled.iter().filter_map(|(at, runs)| {
+            let tail = self.after(seed, last_in(*at)?, runs.iter().map(|(first, run)| (*first, run)))?;
+            // A later batch was committed without it.
+            (Some(tail.first()?.time) >= dead_before || !rule("recover.dead_tails_are_left_out"))
+                .then_some(tail)
+        });
+        let noted = Vec::from_iter(self.withheld.iter().filter(|(at, one)| last_in(**at) == Some(one.size)));
+        let held = noted.iter().filter_map(|(_, one)| self.after(seed, one.size, one.numbered()));
+        let merit = |tail: &Vec<Run>| {
+            (tail.last().map(|run| run.time), tail.iter().map(|run| run.count).sum::<u32>())
+        };
+        let tail = unsettled.chain(held).max_by_key(merit).unwrap_or_default();
+
+        // A namespace that was still frozen keeps what the earlier plan knew.
+        let earlier =
+            noted.iter().map(|(_, one)| *one).filter(|one| one.size == size).max_by_key(|one| one.era);
+        let kept = earlier.map_or(kept, |one| one.kept.clamp(1, kept));
+        let handovers = match earlier {
+            Some(one) if handovers.is_empty() => one.handovers.clone(),
+            _ => handovers,
+        };
+        let is_sound = |run: &Run| sound(run, ns).len() as u32 == run.count;
+        let handovers = Vec::from_iter(handovers.into_iter().filter(is_sound));
+        let heirs = heirs(tail.iter().chain(&handovers))
+            .filter(|_| rule("recover.replaced_recovery_keys_are_barred"));
+        let mut withheld = Withheld { ns, era, size, kept, heirs, ..Withheld::default() };
+        // Nothing may come between a batch that was cut and the entry that says so.
+        if kept == size {
+            withheld.handovers = handovers;
+            withheld.tail = if rule("recover.tails_are_withheld") { tail } else { Vec::new() };
+            withheld.shorten();
+        }
+        withheld
+    }
+
+    /// The sound entries past `seed` among runs that follow a copy of `last` entries. None if the seed has others under
+    /// their numbers.
+    fn after<'a>(
+        &self,
+        seed: &Claim,
+        last: Seq,
+        runs: impl Iterator<Item = (Seq, &'a Run)>,
+    ) -> Option<Vec<Run>> {
+        let (mut next, mut tail) = (last + 1, Vec::new());
+        for (first, run) in runs.filter(|(first, _)| *first > last) {
+            if first != next {
+                break;
+            }
+            next = next.checked_add(run.count.into())?;
+            let seeded = (seed.size + 1).saturating_sub(first);
+            if (1..=run.count.into()).contains(&seeded) {
+                let ours = self.last_seeded.as_ref()?;
+                let theirs = run.decode().ok()?.into_iter().nth(seeded as usize - 1)?;
+                (ours.time == run.time && ours.decode().ok()?.last()?.hash() == theirs.hash())
+                    .then_some(())?;
+            }
+            if seeded < run.count.into() {
+                let rest = run.skip(seeded).ok()?;
+                let writes = sound(&rest, seed.ns);
+                let count = writes.iter().map(|write| write.body.action.entries()).sum();
+                let bytes: usize = writes.iter().map(Write::encoded_len).sum();
+                tail.extend((count > 0).then(|| Run { count, writes: rest.writes.slice(..bytes), ..rest }));
+                if count < rest.count {
+                    break;
+                }
+            }
+        }
+        Some(tail)
+    }
+}
+
+/// A run's writes, up to the first that is damaged or must not be saved unasked. The leader judges their rights.
+fn sound(run: &Run, ns: NsId) -> Vec<Write> {
+    let writes = Vec::from_iter(Hashed::all(run.writes().unwrap_or_default()));
+    let is_sound = |(write, checked): &(Hashed, Result<(), _>)| {
+        let is_deletion = write.body.action.changes() == [Change::Delete];
+        checked.is_ok()
+            && write.body.ns == ns
+            && write.is_whole()
+            && write.resumed_era().is_none()
+            && !is_deletion
+    };
+    let checked = check_writes(writes.iter());
+    writes.into_iter().zip(checked).take_while(is_sound).map(|(write, _)| write.write).collect()
+}
+
+/// The commitments under which a takeover counts after these changes, if they replace the log's own.
+fn heirs<'a>(runs: impl Iterator<Item = &'a Run>) -> Option<Vec<Hash>> {
+    let (mut latest, mut taken_over) = (None, None);
+    for write in runs.flat_map(|run| run.writes().unwrap_or_default()) {
+        match &write.body.action {
+            // Those who took over must be able to do so again, since the log names the former owners.
+            Action::Change(change) if let Change::Recover(owners) = &**change => {
+                (latest, taken_over) = (Some(None), Some(owners.commitment()))
+            }
+            Action::Change(change) if let Change::SetOwners(_) = **change => taken_over = None,
+            Action::Change(change) => latest = change.recovery().or(latest),
+            _ => {}
+        }
+    }
+    latest.map(|latest| latest.into_iter().chain(taken_over).collect())
+}

@@ -1,0 +1,57 @@
+//! What a recovered committee holds back from a frozen namespace, until its owners consent.
+//!
+//! A survivor cannot tell whether its last batches were saved, or whether a later leader gave their numbers to other
+//! writes. So a seed takes them apart from the log. They get their own numbers and stamps just before the entry that
+//! resumes the namespace, which [says](keelway_format::Body::kept) that its era begins with them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use keelway_format::{Era, Hash, NsId, Run, Seq};
+
+/// The most that one namespace's runs may weigh. They share a batch with other writes, and that must fit a message.
+const BYTES: usize = 4 << 20;
+const SECTION_BYTES: usize = 128;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Withheld {
+    pub ns: NsId,
+    /// Only a committee of this era acts on it. For any other, it is what a replaced replica has left for a plan.
+    pub era: Era,
+    /// The size of the frozen log.
+    pub size: Seq,
+    /// Its last entry that is not part of an atomic batch whose end is lost.
+    pub kept: Seq,
+    /// The entries after `size` that may have been saved.
+    pub tail: Vec<Run>,
+    /// The lost changes that lead to the latest recovery commitment. A takeover has them saved again before it.
+    pub handovers: Vec<Run>,
+    /// The only commitments under which a takeover counts, if the log's own has been replaced.
+    pub heirs: Option<Vec<Hash>>,
+}
+
+impl Withheld {
+    /// Drops the last of its tail, and then of its handovers, until they fit one batch.
+    pub fn shorten(&mut self) {
+        let mut room = Some(BYTES);
+        let mut fits = |run: &Run| {
+            room = room.and_then(|room| room.checked_sub(run.weight() + SECTION_BYTES));
+            room.is_some()
+        };
+        self.handovers.retain(&mut fits);
+        self.tail.retain(fits);
+    }
+
+    pub fn tail_entries(&self) -> u64 {
+        self.tail.iter().map(|run| u64::from(run.count)).sum()
+    }
+
+    /// The runs of its tail, each with its first number.
+    pub fn numbered(&self) -> impl Iterator<Item = (Seq, &Run)> {
+        self.tail.iter().scan(self.size.saturating_add(1), |next, run| {
+            Some((std::mem::replace(next, next.saturating_add(run.count.into())), run))
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.kept == self.size && self.tail.is_empty() && self.heirs.is_none()
+    }
+}

@@ -1,0 +1,174 @@
+//! What a recovered committee holds back from a frozen namespace until its owners resume it.
+
+use super::losses::recovered_after_a_power_cut;
+use super::*;
+use keelway_format::{Action, Change, NotYet, Owners, SecretKey, Seq};
+use keelway_protocol::{Draft, Outcome};
+
+const ALL: [&str; 4] = ["first", "second", "third", "last"];
+
+fn with_a_tail() -> Result<Stage, Failure> {
+    recovered_after_a_power_cut(B, ms(2))
+}
+
+fn members(stage: &Stage) -> Vec<usize> {
+    stage.nodes().filter(|node| stage.is_running(*node) && stage.replica(*node, left()).is_some()).collect()
+}
+
+#[test]
+fn a_recovery_keeps_a_write_that_was_saved_as_the_power_failed() {
+    needs("recover.tails_are_withheld", WRONG_LOG, || {
+        [A, B, C]
+            .into_iter()
+            .try_for_each(|node| recovered_after_a_power_cut(node, ms(2))?.end_in(1, G, &ALL))
+    });
+}
+
+#[test]
+fn it_gets_its_own_number_and_only_once_the_owner_has_consented() {
+    holds(|| {
+        let mut stage = with_a_tail()?;
+        let (user, app) = (stage.via(G), stage.app.clone());
+        stage.judge_afresh();
+        stage.expect_log(G, &app, &ALL[..3])?;
+        let plain = Draft::new(app.ns, &app.owner, Action::change(Change::Resume { era: 1, open: true }));
+        let mut send = |draft| {
+            let sent = stage.send(user, draft, ms(5_000));
+            stage.await_outcome(sent)
+        };
+        let told = send(plain.clone())?;
+        let Outcome::NotYet(NotYet::Withheld { kept, .. }) = told else { return expect(false, "it is told") };
+        let again = plain.naming_what_was_kept(told).expect("it may thaw");
+        expect(send(Draft { since: Some(kept - 1), ..again.clone() })? == told, "no other number will do")?;
+        let strangers = Draft { key: SecretKey::from_seed([9; 32]).into(), ..again.clone() };
+        expect(send(strangers)? == Outcome::NotYet(NotYet::NotEntitled), "nor will another key")?;
+        expect(send(again)? == Outcome::Saved(kept + 2), "the write comes before the resumption")?;
+        stage.expect_log(G, &app, &ALL)
+    });
+}
+
+#[test]
+fn it_outlasts_restarts_and_a_move_to_other_members() {
+    needs("core.catch_up_carries_what_is_withheld", WRONG_LOG, || {
+        let mut stage = with_a_tail()?;
+        let first = members(&stage);
+        first.iter().for_each(|node| stage.restart(*node));
+        stage.renew(&[A, C])?;
+        stage.run_for(ms(15_000))?;
+        let others = Vec::from_iter(stage.nodes().filter(|node| !first.contains(node)).take(3));
+        stage.move_to(left(), &others)?;
+        stage.end_in(1, G, &ALL)
+    });
+}
+
+#[test]
+fn it_outlasts_a_second_recovery_before_the_resumption() {
+    holds(|| {
+        let mut stage = with_a_tail()?;
+        stage.settle()?;
+        let lost = members(&stage).split_off(1);
+        let backups = stage.backups(&lost)?;
+        stage.renew(&lost)?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.end_in(2, G, &ALL)
+    });
+}
+
+#[test]
+fn it_outlasts_a_plan_that_stopped_the_survivor_and_was_made_again() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        ALL[1..].iter().try_for_each(|text| stage.bid(A, text).map(drop))?;
+        stage.run_for(ms(2))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        stage.start(B);
+        stage.run_for(ms(3_000))?;
+        let first = stage.plan_with(PlanInputs::default())?;
+        stage.apply_until(&first, is_clear)?;
+        stage.settle()?;
+        stage.recover_with(PlanInputs { earlier: vec![first.plan.proof()], ..Default::default() })?;
+        stage.end_in(2, G, &ALL)
+    });
+}
+
+/// A is cut off with a bid that is never saved. The others save a bid under its number if `is_overwritten`, and else
+/// only a write elsewhere. Returns that number.
+fn with_a_deposed_leader(is_overwritten: bool) -> Result<(Stage, Seq), Failure> {
+    let mut stage = staged(two_committees(7), right())?;
+    let next = stage.bid(A, "second")? + 1;
+    let (user, unsaved) = (stage.via(A), stage.signed_bid("unsaved", 250_000));
+    stage.isolate(&[A]);
+    stage.submit(user, &unsaved, ms(500));
+    stage.run_for(ms(3_000))?;
+    if is_overwritten {
+        stage.bid(B, "saved")?;
+    } else {
+        let other = stage.app_under(left());
+        stage.create(B, &other)?;
+    }
+    stage.settle().map(|()| (stage, next))
+}
+
+#[test]
+fn a_reader_that_returns_after_the_resumption_undoes_what_a_deposed_survivors_write_has_replaced() {
+    const UNDOES: &str = "it undoes the lost bid";
+    needs("resume-names-what-was-kept", UNDOES, || {
+        let (mut stage, lost) = with_a_deposed_leader(true)?;
+        stage.renew(&[B, C])?;
+        stage.cut_power(A);
+        stage.mend();
+        stage.start(A);
+        stage.settle()?;
+        stage.recover()?;
+        stage.judge_afresh();
+        stage.reopen(G, 1)?;
+        stage.expect_log(G, &stage.app.clone(), &["first", "second", "unsaved"])?;
+        let from = Start::After(keelway_protocol::Cursor::bare(stage.app.ns, lost, 0));
+        let told = stage.read(G, Read::new(stage.app.ns).key(&stage.app.owner).start(from))?;
+        expect(
+            matches!(told, Err(ReadError::Diverged { recovery: Some(one), .. }) if one.kept == lost - 1),
+            UNDOES,
+        )
+    });
+}
+
+#[test]
+fn a_write_that_another_backup_shows_never_to_have_been_saved_is_left_out() {
+    needs("recover.dead_tails_are_left_out", WRONG_LOG, || {
+        let (mut stage, _) = with_a_deposed_leader(false)?;
+        let backups = stage.backups(&[B])?;
+        stage.renew(&[B, C])?;
+        stage.cut_power(A);
+        stage.mend();
+        stage.start(A);
+        stage.settle()?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.end_in(1, G, &["first", "second"])
+    });
+}
+
+#[test]
+fn a_takeover_of_a_frozen_namespace_counts_only_under_the_latest_commitment() {
+    const BARRED: &str = "the replaced key is barred";
+    needs("recover.replaced_recovery_keys_are_barred", BARRED, || {
+        let mut stage = staged(two_committees(7), right())?;
+        let (leaked, fresh) = (stage.new_key(), stage.new_key());
+        let commit = |key: &SecretKey| Change::SetRecovery(Some(Owners::one(key.public()).commitment()));
+        stage.change(commit(&leaked))?;
+        stage.settle()?;
+        stage.change(commit(&fresh))?;
+        stage.run_for(ms(2))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        stage.start(B);
+        stage.run_for(ms(3_000))?;
+        stage.recover()?;
+        stage.judge_afresh();
+        let (user, ns) = (stage.via(G), stage.app.ns);
+        let mut take = |key: &SecretKey| {
+            let takeover = Action::change(Change::Recover(Owners::one(key.public())));
+            stage.send_thaw(user, Draft::new(ns, key, takeover).in_era(1))
+        };
+        expect(take(&leaked)? == Outcome::NotYet(NotYet::NotEntitled), BARRED)?;
+        expect(matches!(take(&fresh)?, Outcome::Saved(_)), "its successor needs no owner")
+    });
+}
