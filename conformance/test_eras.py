@@ -47,7 +47,13 @@ def test_a_reader_that_saw_more_is_told_and_goes_on(network: Network, connect: C
 
     told = {"error": "diverged", "at": 9, "era": 1, "kept": 5, "cursor": f"{ns}:5@1~0.1"}
     assert client.take(ns, 1) == told | {"cursor": f"{kept}@1~0.1"}
-    assert client.take(gone, 1) == {"error": "diverged", "at": 1, "era": 1, "kept": 0, "cursor": f"{gone}:0@1"}
+    assert client.take(gone, 1) == {
+        "error": "diverged",
+        "at": 1,
+        "era": 1,
+        "kept": 0,
+        "cursor": f"{gone}:0@1",
+    }
     assert resume(client, whole) == 2
     assert fate(client.write(whole, b"on")) == 3
     taken = client.take(whole, 2)

@@ -119,7 +119,9 @@ def test_a_lost_close_keeps_the_namespace_shut_until_its_owner_decides(
     assert fate(client.write(reopened, b"a long bid", ALICE)) == "not_yet: over_size"
 
 
-def test_a_reader_keeps_nothing_of_a_batch_that_a_recovery_has_cut(network: Network, connect: Connect) -> None:
+def test_a_reader_keeps_nothing_of_a_batch_that_a_recovery_has_cut(
+    network: Network, connect: Connect
+) -> None:
     client = connect()
     ns = client.create()
     client.call("set", ns, settings={"batches": True})
@@ -129,7 +131,10 @@ def test_a_reader_keeps_nothing_of_a_batch_that_a_recovery_has_cut(network: Netw
     network.cli("ns", "trim", ns, "--below", "5")
     backup, config = network.home / "trimmed.kwb", str(network.home / "dev/node1/node.toml")
     # A backup has only the remains of the trimmed entries once the node has applied the trim.
-    while not backup.exists() or [one in backup.read_bytes() for one in (b"<2>", b"<rotten>")] != [False, True]:
+    while not backup.exists() or [one in backup.read_bytes() for one in (b"<2>", b"<rotten>")] != [
+        False,
+        True,
+    ]:
         network.cli("node", "backup", str(backup), "--config", config, "--replace")
     recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
     assert resume(client, ns) == 7
