@@ -109,8 +109,7 @@ impl Host {
     /// A ticket from far ahead could not be replaced by the next one. This node's clock may be the wrong one, so
     /// all the others that it knows must agree.
     fn is_far_ahead(&self, time: Time) -> bool {
-        const AHEAD_MS: u64 = 600_000;
-        let is_behind = |clock: Time| clock.plus_ms(AHEAD_MS) < time;
+        let is_behind = |clock: Time| clock.plus_ms(keelway_roster::DATED_AHEAD_MS) < time;
         let others = self.nodes.keys().filter(|node| **node != self.out.me);
         let mut clocks = others.filter_map(|node| self.clocks.of(*node, self.now));
         let is_alone = self.nodes.len() < 2 || !keelway_marks::rule("core.tickets_go_by_all_clocks");

@@ -23,12 +23,16 @@ fn unread(error: ReadError) -> anyhow::Error {
 /// The node that `operator` means by a key or a name. Its own nodes go first, since it can change no others.
 ///
 /// A retired node's name may be its replacement's too, and then stands for neither: the command may be a repeat.
-/// A node that has only changed its key is still one node.
+/// A node that has only changed its key is still one node. Its former key is refused, since whoever names that may mean
+/// the key and not the node.
 pub fn find<'a>(roster: &'a Roster, operator: PublicKey, text: &str) -> Result<&'a Listing> {
     let key = text.parse::<PublicKey>().ok();
+    if let Some(heir) = key.and_then(|key| roster.heir(key)) {
+        bail!("that key has been replaced, and the node's is now {}", heir.printed());
+    }
     let is_it =
         |one: &&Listing| key.map_or(one.info.name.eq_ignore_ascii_case(text), |key| key == one.info.key);
-    let is_current = |one: &&Listing| key.is_some() || roster.heir(one.info.key).is_none();
+    let is_current = |one: &&Listing| roster.heir(one.info.key).is_none();
     let (own, others): (Vec<_>, Vec<_>) =
         roster.nodes.values().filter(is_it).filter(is_current).partition(|one| one.info.operator == operator);
     let choices = own.iter().map(|one| format!("{} ({})", one.info.key.printed(), one.standing));

@@ -36,16 +36,28 @@ pub async fn ask(
     network: NsId,
     mut keys: impl Iterator<Item = SecretKey>,
 ) -> Result<Verdict> {
+    let key = keys.find(|key| may_sign(survey, key.public()));
+    let verdict = ask_as(http, survey, nodes, network, key.as_ref()).await?;
+    ensure!(key.is_some() || !verdict.stalls.is_empty(), NO_KEY);
+    Ok(verdict)
+}
+
+/// As [`ask`], with a key that [may sign](may_sign). Without one it heeds the notices of others, and leaves none.
+pub async fn ask_as(
+    http: &Http,
+    survey: &Survey,
+    nodes: &[PublicKey],
+    network: NsId,
+    key: Option<&SecretKey>,
+) -> Result<Verdict> {
     let mut verdict = judge(http, survey, nodes, Vec::new()).await;
     if !verdict.stalls.is_empty() {
         return Ok(verdict);
     }
-    let Some(key) = keys.find(|key| may_sign(survey, key.public())) else {
-        let verdict = judge(http, survey, nodes, stopping_fellows(http, survey, nodes).await).await;
-        ensure!(!verdict.stalls.is_empty(), NO_KEY);
-        return Ok(verdict);
+    let Some(key) = key else {
+        return Ok(judge(http, survey, nodes, stopping_fellows(http, survey, nodes).await).await);
     };
-    let give_notice = |id, stopping| give_notice(http, survey, nodes, (network, &key), id, stopping);
+    let give_notice = |id, stopping| give_notice(http, survey, nodes, (network, key), id, stopping);
     for _ in 0..TRIES {
         let id = rand::random();
         if let Err(error) = give_notice(id, true).await {
@@ -65,8 +77,9 @@ pub async fn ask(
     Ok(verdict)
 }
 
-/// The roster cannot be read while its committee is down, so the nodes' listings count too.
-fn may_sign(survey: &Survey, key: PublicKey) -> bool {
+/// Whether the nodes take this key's notices. The roster cannot be read while its committee is down, so the nodes'
+/// listings count too.
+pub fn may_sign(survey: &Survey, key: PublicKey) -> bool {
     survey.roster.as_ref().is_some_and(|roster| roster.operators.contains_key(&key))
         || survey.nodes.values().any(|node| !node.retired && [node.key, node.operator].contains(&key))
 }
@@ -128,16 +141,18 @@ async fn give_notice(
     told.into_iter().try_for_each(|told| told.map(drop))
 }
 
-/// The fellow members for which there is a notice, that are still starting, or that have stopped or restarted since the survey.
+/// The fellow members for which there is a notice, that are still starting, that the network's version has left behind,
+/// or that have stopped or restarted since the survey.
 async fn stopping_fellows(http: &Http, survey: &Survey, nodes: &[PublicKey]) -> Vec<PublicKey> {
     let fellows = fellows(survey, nodes);
     let ask = async |node: &Node| {
         let Some(before) = &node.seats else { return Vec::new() };
+        let is_left_behind = survey.roster.as_ref().is_some_and(|roster| before.speaks() < roster.version());
         match http.get::<Seats>(&node.url, "/v1/seats?limit=0").await {
             Ok(now) if (now.node, now.process) == (node.key, before.process) => now
                 .others_stopping
                 .into_iter()
-                .chain((now.stopping || now.starting).then_some(node.key))
+                .chain((now.stopping || now.starting || is_left_behind).then_some(node.key))
                 .collect(),
             _ => vec![node.key],
         }

@@ -7,8 +7,12 @@ use futures::StreamExt;
 use keelway_client::Client;
 use keelway_format::{NsId, PublicKey, Token, Usage, UsageReport};
 use keelway_node::SignedUsage;
+use keelway_roster::{Roster, Standing};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
+
+const GONE: &str = "it is retired, and its counts have gone with it: use its last report";
+const NO_ROSTER: &str = "the roster cannot be read, so they are not known: ask again";
 
 #[derive(Serialize)]
 pub struct Totals {
@@ -24,13 +28,32 @@ pub struct Totals {
     pub missing: BTreeMap<String, String>,
 }
 
-/// `token` is for the network's ID, by the app or an operator.
-pub async fn gather(client: &Client, http: &Http, app: PublicKey, token: Token) -> Result<Totals> {
+/// `token` is for the network's ID, by the app or an operator. Only the `roster` knows every node that has ever counted.
+pub async fn gather(
+    client: &Client,
+    http: &Http,
+    roster: Option<&Roster>,
+    app: PublicKey,
+    token: Token,
+) -> Result<Totals> {
     let mut nodes = survey::book(client, http).await?;
-    // A key that has just been replaced is still listed, at the place where the new one answers with its counts.
-    let place = |node: &Node| node.url.split('#').next().map(str::to_owned);
-    let in_use = BTreeSet::from_iter(nodes.iter().filter(|node| !node.retired).map(place));
-    nodes.retain(|node| !(node.retired && in_use.contains(&place(node))));
+    let (mut reports, mut missing) = (BTreeMap::new(), BTreeMap::new());
+    if let Some(roster) = roster {
+        // A node that has replaced its key answers with all its counts under the new one.
+        let is_current = |key: &PublicKey| roster.heir(*key).is_none();
+        nodes.retain(|node| is_current(&node.key));
+        let booked = BTreeSet::from_iter(nodes.iter().map(|node| node.key));
+        for (key, listing) in roster.nodes.iter().filter(|(key, _)| is_current(key) && !booked.contains(key))
+        {
+            match listing.standing {
+                // Its address may be a stranger's by now, who must not see the token.
+                Standing::Retired => _ = missing.insert(key.to_string(), GONE.into()),
+                _ => nodes.push(Node::unasked(listing.info.clone())),
+            }
+        }
+    } else {
+        missing.insert("any retired nodes".into(), NO_ROSTER.into());
+    }
     let directory = client.trust().directory().context("no node has been reached")?;
     let (network, settings) = (directory.network(), directory.genesis().settings);
     ensure!(settings.tickets, "this network has no tickets, so its nodes count no use");
@@ -40,7 +63,6 @@ pub async fn gather(client: &Client, http: &Http, app: PublicKey, token: Token) 
     };
     let answers: Vec<_> =
         futures::stream::iter(nodes).map(ask).buffer_unordered(CALLS_AT_ONCE).collect().await;
-    let (mut reports, mut missing) = (BTreeMap::new(), BTreeMap::new());
     for (answer, node) in answers {
         // A retired node's name may be another's by now.
         let name = if node.retired { node.key.to_string() } else { node.name };

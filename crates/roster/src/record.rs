@@ -8,6 +8,9 @@ use keelway_format::{
 };
 use std::fmt;
 
+/// How far ahead of the network's time an operator may date a ticket or a withdrawal.
+pub const DATED_AHEAD_MS: u64 = 600_000;
+
 /// The payload of a data entry. New kinds go last.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
@@ -30,7 +33,7 @@ pub enum Record {
     /// From the stewards: every node must speak this version from now on.
     Version(Version),
     /// From an operator: it withdraws its tickets for the app `key`, or all that its former `key` signed, that are dated up to `through` or this entry's time,
-    /// whichever is later.
+    /// whichever is later. A `through` that is over [`DATED_AHEAD_MS`] ahead counts for nothing, since it would bar later tickets.
     Withdrawal { key: PublicKey, through: Time },
     /// From the stewards: the operator `new` takes the place of `old`, with its name, nodes and tickets.
     OperatorKey { old: PublicKey, new: PublicKey },
@@ -90,7 +93,7 @@ impl Lasting {
     }
 
     pub fn said(record: Record, author: Author, time: Time) -> Option<Self> {
-        let said = match record {
+        let mut said = match record {
             Record::Repeated { author, time, record } => {
                 let record = decode(&record).ok().filter(|record| !matches!(record, Record::Version(_)))?;
                 Self { author, time, record, needs_stewards: true }
@@ -100,6 +103,11 @@ impl Lasting {
             }
             _ => Self { author, time, record, needs_stewards: false },
         };
+        if let Record::Withdrawal { through, .. } = &mut said.record
+            && said.time.plus_ms(DATED_AHEAD_MS) < *through
+        {
+            *through = said.time;
+        }
         said.record.lasts().then_some(said)
     }
 
@@ -147,7 +155,7 @@ pub fn admission(operator: PublicKey) -> Change {
     Change::Grant { role: Role::Inviter, keys: vec![operator] }
 }
 
-/// What the stewards sign to remove an operator, which retires all its nodes.
+/// What the stewards sign to remove an operator that has had one key. [`crate::Roster::dismissal`] serves for any.
 pub fn dismissal(operator: PublicKey) -> Change {
     Change::Revoke { keys: vec![operator], grants: Grants::Fall }
 }

@@ -1,7 +1,7 @@
 //! Keys that have been replaced, and the tickets that an operator stands behind under its present and former keys.
 
 use crate::{Folded, Listing, Record, Roster, Standing};
-use keelway_format::{NodeInfo, PublicKey, Ticket, Time};
+use keelway_format::{Change, Grants, NodeInfo, PublicKey, Ticket, Time};
 use std::collections::BTreeMap;
 
 /// The keys that have been replaced, each with the next. A key that has been replaced never comes back.
@@ -29,10 +29,36 @@ impl Roster {
         std::iter::successors(Some(node), |key| self.successions.nodes.get(key).copied()).skip(1).last()
     }
 
+    /// This key of an operator, and then each that has replaced it.
+    fn keys_from(&self, operator: PublicKey) -> impl Iterator<Item = PublicKey> {
+        let next = |key: &PublicKey| self.successions.operators.get(key).map(|(next, _)| *next);
+        std::iter::successors(Some(operator), next)
+    }
+
     /// The last key that has replaced this operator's key, or that key itself.
     pub fn latest_key(&self, operator: PublicKey) -> PublicKey {
-        let next = |key: &PublicKey| self.successions.operators.get(key).map(|(next, _)| *next);
-        std::iter::successors(Some(operator), next).last().unwrap_or(operator)
+        self.keys_from(operator).last().unwrap_or(operator)
+    }
+
+    /// What the stewards sign to remove the operator whose latest key this is. It retires all its nodes, and ends the
+    /// grants of every key that it has had.
+    pub fn dismissal(&self, operator: PublicKey) -> Change {
+        let former = self.successions.operators.keys().filter(|key| self.latest_key(**key) == operator);
+        Change::Revoke {
+            keys: [&operator].into_iter().chain(former).copied().collect(),
+            grants: Grants::Fall,
+        }
+    }
+
+    /// Whether `ticket` gives way to `other`, which the same operator has signed with another of its keys.
+    pub fn is_replaced_by(&self, ticket: &Ticket, other: &Ticket) -> bool {
+        let rank = |one: &Ticket| {
+            let is_latest = self.latest_key(one.operator) == one.operator;
+            (self.has_issuer(one) && !self.is_withdrawn(one), one.issued, is_latest)
+        };
+        ticket.operator != other.operator
+            && self.latest_key(ticket.operator) == self.latest_key(other.operator)
+            && rank(ticket) < rank(other)
     }
 
     /// Whether a present operator stands behind this ticket. A former key's counts only if it is dated before that
@@ -42,7 +68,8 @@ impl Roster {
             && self.operators.contains_key(&self.latest_key(ticket.operator))
     }
 
-    /// Whether its operator has withdrawn it: by naming its app, or the former key that signed it.
+    /// Whether its operator has withdrawn it: by naming its app, or the former key that signed it. No key withdraws
+    /// what a later one has signed, since it may have been replaced because it had leaked.
     pub fn is_withdrawn(&self, ticket: &Ticket) -> bool {
         let signers = |named: PublicKey| {
             let all = self.withdrawals.range((named, PublicKey([0; 32]))..=(named, PublicKey([255; 32])));
@@ -50,7 +77,7 @@ impl Roster {
         };
         let mut signers =
             signers(ticket.app).chain(signers(ticket.operator).filter(|key| *key != ticket.operator));
-        signers.any(|signer| self.latest_key(signer) == self.latest_key(ticket.operator))
+        signers.any(|signer| self.keys_from(ticket.operator).any(|key| key == signer))
     }
 
     /// Whether `old` is an operator's present key, and `new` has never been another than its next.

@@ -269,4 +269,22 @@ fn only_the_stewards_replace_an_operators_key_or_repeat_a_record() {
     let mut stored = founded();
     roster.lasting.iter().for_each(|entry| stored.restore(entry.clone()));
     assert_eq!(stored.successions, roster.successions);
+    assert_eq!(roster.dismissal(new).listed_keys(), [new, old]);
+}
+
+#[test]
+fn a_withdrawal_reaches_neither_far_ahead_nor_a_later_keys_tickets() {
+    const AHEAD: u64 = keelway_roster::DATED_AHEAD_MS;
+    let (mut roster, app) = (opened_at(version::V0_6), key(20).public());
+    let ticket =
+        |signer, issued| Ticket::draft(app, Time(issued), Time(9)).signed(&key(signer), NsId::default());
+    append(&mut roster, ACME, Record::Withdrawal { key: app, through: Time(AHEAD + 1) }.action());
+    assert!(roster.is_withdrawn(&ticket(ACME, 0)) && !roster.is_withdrawn(&ticket(ACME, 1)));
+    for named in [app, key(BOLT).public()] {
+        append(&mut roster, ACME, Record::Withdrawal { key: named, through: Time(AHEAD) }.action());
+    }
+    for action in keelway_roster::succession(key(ACME).public(), key(BOLT).public()) {
+        append(&mut roster, STEWARD, action);
+    }
+    assert!(roster.is_withdrawn(&ticket(ACME, AHEAD)) && !roster.is_withdrawn(&ticket(BOLT, 1)));
 }

@@ -49,11 +49,16 @@ pub(crate) fn note(step: &mut Step, shelf: Shelf, bytes: i64) -> Result<()> {
         .map_or(Ok(()), |(app, _)| add(step, app, Refund { bytes, namespaces: 0 }))
 }
 
+/// What the caller has yet to take for `app`, once this step is done.
+pub(crate) fn waiting(step: &Step, app: PublicKey) -> Result<Refund> {
+    let key = Key::refund(app);
+    let row = step.changes.get(&key.0).cloned().map_or_else(|| step.view.get(&key.0), Ok)?;
+    Ok(row.as_deref().map(Refund::read).transpose()?.unwrap_or_default())
+}
+
 pub(crate) fn add(step: &mut Step, app: PublicKey, change: Refund) -> Result<()> {
     if change != Refund::default() {
-        let key = Key::refund(app);
-        let row = step.changes.get(&key.0).cloned().map_or_else(|| step.view.get(&key.0), Ok)?;
-        let held = row.as_deref().map(Refund::read).transpose()?.unwrap_or_default();
+        let (key, held) = (Key::refund(app), waiting(step, app)?);
         match (held.bytes.saturating_add(change.bytes), held.namespaces.saturating_add(change.namespaces)) {
             (0, 0) => step.delete(key),
             (bytes, 0) => step.put(key, &bytes),

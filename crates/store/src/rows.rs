@@ -79,6 +79,11 @@ impl Key {
         Self::table(b'b').bytes(&[2])
     }
 
+    /// It is there once the apps' bytes have been [counted afresh](crate::recount).
+    pub fn recounted() -> Self {
+        Self::table(b'b').bytes(&[3])
+    }
+
     /// How many of a segment's bytes are in extents.
     pub fn live(segment: Segment) -> Self {
         Self::table(b'c').number(segment.0)

@@ -11,7 +11,7 @@ use super::visitors::Visitors;
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::wire::{Hub, Reply, Steer};
-use keelway_format::{Prefix, PublicKey};
+use keelway_format::{NodeInfo, Prefix, PublicKey};
 use keelway_gateway::{Context, Gateway};
 use keelway_marks::{mark, rule};
 use keelway_member::Tuning;
@@ -53,9 +53,11 @@ pub(super) struct Steering {
     wanted_at: Duration,
     /// The counts in a row at whose ends this node had lately paused.
     unsteady_counts: u32,
+    /// Whether it advises its visitors to leave in this count. Its own clients are then given the same hubs.
+    is_left: bool,
     pub deadline: Option<Duration>,
-    /// They are worked out at most once for each count.
-    hubs: Option<Vec<Hub>>,
+    /// They are worked out at most once for each count. Which of them a client may use depends on its committee's members.
+    hubs: HashMap<Prefix, Vec<Hub>>,
     hints: Budget,
 }
 
@@ -98,6 +100,7 @@ impl Steering {
         };
         self.visitors.charge(session, self.count.add_receipts(batch));
         let committee = Some(batch.certificate.statement.committee).filter(|one| gateway.is_busy(*one))?;
+        self.visitors.note_committee(session, committee);
         let steady = self.busy.filter(|(.., last)| cx.now < *last + STEADY_WITHIN);
         if steady.is_none() {
             (self.counted_at, self.count) = (cx.now, Load::default());
@@ -112,7 +115,11 @@ impl Steering {
             let loads = (self.load.of_a_neighbour(cx.nodes.len()), tuning.hubs_load);
             Some(hubs_near(info, loads, &members(committee, cx), cx.nodes))
         };
-        let hubs = self.hubs.get_or_insert_with(|| near().unwrap_or_default());
+        let elsewhere = || Some(hubs_elsewhere(cx.nodes.get(&me)?, &members(committee, cx), cx.nodes));
+        let hubs = self.hubs.entry(committee).or_insert_with(|| {
+            let elsewhere = self.is_left.then(elsewhere).flatten().filter(|hubs| !hubs.is_empty());
+            elsewhere.or_else(near).unwrap_or_default()
+        });
         if hubs.is_empty() || !self.hints.take(HINTS, cx.now) {
             return None;
         }
@@ -130,7 +137,8 @@ impl Steering {
             return Vec::new();
         }
         self.load = self.count.take(span);
-        (self.counted_at, self.hubs) = (now, None);
+        (self.counted_at, self.is_left) = (now, false);
+        self.hubs.clear();
         let pauses = view.strain.jitter(now) >= UNSTEADY && rule("core.unsteady_hubs_are_left");
         self.unsteady_counts = if pauses { self.unsteady_counts.saturating_add(1) } else { 0 };
         let words =
@@ -141,9 +149,8 @@ impl Steering {
     }
 
     fn send_away(&mut self, me: PublicKey, cx: Context<'_>, tuning: &Tuning) -> Vec<(Session, Steer)> {
-        let tell = |all: Vec<Session>, word: Steer| all.into_iter().map(|one| (one, word.clone())).collect();
         if self.wanted_at + CALM_AFTER <= cx.now {
-            return tell(self.visitors.dismiss_all(cx.now), Steer::Over);
+            return self.visitors.dismiss_all(cx.now).into_iter().map(|one| (one, Steer::Over)).collect();
         }
         let members = self.busy.map(|(committee, ..)| members(committee, cx)).unwrap_or_default();
         let excess = if members.contains(&me) {
@@ -151,17 +158,30 @@ impl Steering {
         } else if self.load.own() > OVERLOAD_TIMES * tuning.hubs_load {
             self.load.units_at(self.load.own() - EASED_TIMES * tuning.hubs_load)
         } else {
-            let info = cx.nodes.get(&me).filter(|_| self.unsteady_counts >= UNSTEADY_COUNTS);
-            // Its own clients are given these too.
-            self.hubs =
-                info.map(|info| hubs_elsewhere(info, &members, cx.nodes)).filter(|hubs| !hubs.is_empty());
-            let Some(hubs) = self.hubs.clone() else { return Vec::new() };
-            return tell(self.visitors.advise(cx.now), Steer::To(hubs));
+            self.is_left = self.unsteady_counts >= UNSTEADY_COUNTS;
+            return cx
+                .nodes
+                .get(&me)
+                .filter(|_| self.is_left)
+                .map_or_else(Vec::new, |me| self.advise(me, cx));
         };
         // One with an ample load would only fill the next hub too.
         let ample = self.load.units_at(tuning.hubs_load / AMPLE_DIVISOR);
         let word = |(session, units)| (session, if units >= ample { Steer::Over } else { Steer::Full });
         self.visitors.shed(excess, cx.now).into_iter().map(word).collect()
+    }
+
+    /// Names hubs on other hosts to the next visitors. One that no busy committee has answered here has no members to
+    /// trust.
+    fn advise(&mut self, me: &NodeInfo, cx: Context<'_>) -> Vec<(Session, Steer)> {
+        let (due, mut lists) = (self.visitors.advise(cx.now), HashMap::default());
+        let advice = |session| {
+            let hubs = lists.entry(self.visitors.committee(session)).or_insert_with_key(|committee| {
+                hubs_elsewhere(me, &committee.map_or_else(Vec::new, |one| members(one, cx)), cx.nodes)
+            });
+            (!hubs.is_empty()).then(|| (session, Steer::To(hubs.clone())))
+        };
+        due.into_iter().filter_map(advice).collect()
     }
 
     pub fn visitors(&self) -> usize {

@@ -1,6 +1,7 @@
 //! A hub's visitors, and which of them it sends away.
 
 use foldhash::HashMap;
+use keelway_format::Prefix;
 use keelway_peer::Session;
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -21,6 +22,8 @@ struct Visitor {
     /// Some once it has been told to leave.
     gone_by: Option<Duration>,
     advise_at: Duration,
+    /// The last busy committee that has answered it.
+    committee: Option<Prefix>,
 }
 
 #[derive(Default)]
@@ -52,6 +55,14 @@ impl Visitors {
 
     pub fn charge(&mut self, session: Session, units: usize) {
         self.all.get_mut(&session).into_iter().for_each(|visitor| visitor.units += units);
+    }
+
+    pub fn note_committee(&mut self, session: Session, committee: Prefix) {
+        self.all.get_mut(&session).into_iter().for_each(|visitor| visitor.committee = Some(committee));
+    }
+
+    pub fn committee(&self, session: Session) -> Option<Prefix> {
+        self.all.get(&session)?.committee
     }
 
     /// Starts a count. One that stays on after it was sent away is a client like any other.

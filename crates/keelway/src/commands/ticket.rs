@@ -67,8 +67,16 @@ impl Command {
                     key != signer.key.public(),
                     Exit::Usage.because("that is your own key, so nothing was withdrawn: name an app's key")
                 );
-                keelway_ops::roster::withdraw(context.client()?, &signer.key, key, values::local_time())
-                    .await?;
+                let (client, now) = (context.client()?, values::local_time());
+                keelway_ops::roster::withdraw(client, &signer.key, key, now).await?;
+                if let Ok(time) = client.time(client.network()).await
+                    && time.plus_ms(keelway_roster::DATED_AHEAD_MS) < now
+                {
+                    print::note(format_args!(
+                        "This machine's clock is far ahead, so the withdrawal ends only the tickets that are dated up \
+                         to {time}. Set the clock, and if it has dated any later, repeat this after their dates."
+                    ));
+                }
                 let text = format!("withdrew any ticket of yours that {} holds or has signed", key.printed());
                 out.result(&json!({"withdrawn": key}), text)?;
             }

@@ -18,7 +18,8 @@ impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (client, key) = (context.client()?, context.signer()?.key);
         let app = self.app.map_or(Ok(key.public()), |app| context.home.public_key(&app))?;
-        if let Some(roster) = roster::glance(client, context.global.timeout).await {
+        let roster = roster::glance(client, context.global.timeout).await;
+        if let Some(roster) = &roster {
             ensure!(
                 key.public() == app || roster.operators.contains_key(&key.public()),
                 Exit::NotYet.because("only an app and the operators may see its use: pass such a --key")
@@ -27,7 +28,8 @@ impl Args {
         }
         let token =
             Token::sign(&key, client.network(), values::local_time().plus_ms(limits::TOKEN_AHEAD_MS / 6));
-        let totals = usage::gather(client, &super::operate::http(context), app, token).await?;
+        let totals =
+            usage::gather(client, &super::operate::http(context), roster.as_ref(), app, token).await?;
         let Usage { namespaces, stored_bytes, written_bytes, read_bytes } = totals.usage;
         if out.json {
             out.json(&totals)?;

@@ -1,4 +1,4 @@
-//! The tickets that a node holds for one app: the latest from each operator.
+//! The tickets that a node holds for one app: the latest from each operator's key.
 //!
 //! No operator's ticket replaces another's, so none can stop an app that it did not let in.
 
@@ -61,11 +61,21 @@ impl Standing {
         }
     }
 
-    /// The tickets that limit the app's existing namespaces. The first outlasts its operator, or a removal
-    /// would leave them with no limit, or with whatever another operator has chosen.
+    /// The tickets that limit the app's existing namespaces: each operator's latest, whichever of its keys has signed.
+    /// The first operator's outlasts its removal, or they would have no limit, or whatever another operator has chosen.
     pub(super) fn limits<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = &'a Ticket> {
-        let others = self.tickets.iter().skip(1).filter(|one| roster.has_issuer(one));
-        self.tickets.first().into_iter().chain(others)
+        let is_former = move |one: &Ticket| roster.latest_key(one.operator) != one.operator;
+        let may_be_replaced = self.tickets.len() > 1 && self.tickets.iter().any(is_former);
+        let is_replaced = move |one: &Ticket| {
+            may_be_replaced && self.tickets.iter().any(|other| roster.is_replaced_by(one, other))
+        };
+        let is_first_operators = move |one: &Ticket| {
+            let first = self.tickets[0].operator;
+            one.operator == first || roster.latest_key(one.operator) == roster.latest_key(first)
+        };
+        self.tickets
+            .iter()
+            .filter(move |one| (is_first_operators(one) || roster.has_issuer(one)) && !is_replaced(one))
     }
 
     fn in_force<'a>(&'a self, roster: &'a Roster, time: Time) -> impl Iterator<Item = &'a Ticket> {
@@ -97,6 +107,30 @@ impl Standing {
 mod tests {
     use super::*;
     use keelway_format::{PublicKey, decode, encode};
+
+    #[test]
+    fn an_operators_latest_ticket_counts_under_any_of_its_keys_and_outlasts_its_removal() {
+        let [old, new, other] = [1, 2, 3].map(|seed| PublicKey([seed; 32]));
+        let ticket = |operator, issued| Ticket {
+            operator,
+            ..Ticket::draft(PublicKey::default(), Time(issued), Time(9))
+        };
+        let mut roster =
+            Roster { operators: [(new, "a".into()), (other, "b".into())].into(), ..Roster::default() };
+        roster.successions.operators.insert(old, (new, Time(5)));
+        let limits = |tickets: &[Ticket], roster: &Roster| {
+            let standing = Standing { tickets: tickets.into(), ..Standing::default() };
+            Vec::from_iter(standing.limits(roster).map(|one| one.operator))
+        };
+        assert_eq!(limits(&[ticket(old, 1), ticket(other, 2), ticket(new, 6)], &roster), [other, new]);
+        assert_eq!(limits(&[ticket(new, 6), ticket(old, 1)], &roster), [new]);
+        assert_eq!(limits(&[ticket(new, 3), ticket(old, 4)], &roster), [old]);
+        // The former key has dated this one after its replacement.
+        assert_eq!(limits(&[ticket(old, 8), ticket(new, 6)], &roster), [new]);
+        roster.operators.remove(&new);
+        assert_eq!(limits(&[ticket(old, 1), ticket(new, 6)], &roster), [new]);
+        assert_eq!(limits(&[ticket(other, 1), ticket(old, 1), ticket(new, 6)], &roster), [other]);
+    }
 
     #[test]
     fn a_row_of_0_3_0_is_read_and_so_is_one_with_several_tickets() {

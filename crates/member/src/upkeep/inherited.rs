@@ -2,7 +2,7 @@
 //!
 //! Each member of 0.1.0 and 0.2.0 enforced a retention by itself, so the members' disks can end at different
 //! floors. The replicas have the log agree on the highest. Up to 0.3.0, only a leader's memory held a wish for a committee.
-//! And 0.3.0 left some uses of invitations out of their policies.
+//! 0.3.0 left some uses of invitations out of their policies, and up to 0.5.0 trimmed entries counted against tickets.
 
 use super::changes;
 use crate::host::Host;
@@ -10,6 +10,7 @@ use crate::messages::record::Row;
 use keelway_format::{Bucket, Change, Entry, NsId, Prefix, Seq, Time, Write};
 use keelway_log::Policy;
 use keelway_marks::rule;
+use keelway_roster::version::{FIRST, founded_at};
 use keelway_store::{self as store, Disk, StoreError};
 
 const LISTED_AT_ONCE: usize = 4096;
@@ -25,6 +26,10 @@ struct Found {
 impl Host {
     /// Does nothing if an earlier start has looked. It blocks while it reads every namespace's policy.
     pub fn inherit(&mut self, disk: &Disk) -> Result<(), StoreError> {
+        if self.apps.has_tickets() && founded_at(self.directory.founding()) == FIRST {
+            let apps = self.apps.status(&self.view.roster);
+            store::recount(disk, apps.iter().map(|app| (app.app, app.bytes)))?;
+        }
         if self.upkeep.retention.has_sought_floors {
             return Ok(());
         }

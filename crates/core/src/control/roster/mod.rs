@@ -27,7 +27,7 @@ use keelway_member::Output;
 use keelway_member::messages::peer::Message;
 use keelway_member::messages::record::Row;
 use keelway_roster::version::{Version, founded_at};
-use keelway_roster::{Listing, Roster, Standing};
+use keelway_roster::{DATED_AHEAD_MS, Listing, Roster, Standing};
 use newcomers::Newcomers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -89,7 +89,14 @@ impl Folded {
                 roster.restore(decode(value)?);
             }
             Row::Fallen => (roster.admissions.fallen, self.refold) = (decode(value)?, None),
-            Row::Withdrawal(key, signer) => _ = roster.withdrawals.insert((key, signer), decode(value)?),
+            Row::Withdrawal(key, signer) => {
+                let through = decode(value)?;
+                roster.withdrawals.insert((key, signer), through);
+                // 0.6.0 took any date, and skipped the later withdrawals that it covered.
+                if roster.lasting.last().is_some_and(|last| last.time.plus_ms(DATED_AHEAD_MS) < through) {
+                    self.start_over();
+                }
+            }
             Row::Listing(node) => drop(roster.nodes.insert(node, decode(value)?)),
             Row::LostListing(node) => drop(self.history.lost.insert(node, decode(value)?)),
             Row::RosterHead => self.readings.head = Some(decode(value)?),
@@ -202,8 +209,16 @@ fn former<'a>(roster: &'a Roster, history: &'a History) -> impl Iterator<Item = 
 }
 
 impl Host {
-    /// Returns what has changed in the fold that is in use.
+    /// The member gives up its share of the roster meanwhile, or the whole of it would be copied.
     fn fold_entry(&mut self, entry: &Entry) -> keelway_roster::Folded {
+        self.view.roster = Arc::default();
+        let folded = self.fold_unshared(entry);
+        self.view.roster = self.control.folded.roster.clone();
+        folded
+    }
+
+    /// Returns what has changed in the fold that is in use.
+    fn fold_unshared(&mut self, entry: &Entry) -> keelway_roster::Folded {
         let Folded { roster, refold, admission_rows, .. } = &mut self.control.folded;
         let roster = Arc::make_mut(roster);
         let mut folded = refold.as_deref_mut().unwrap_or(roster).fold(entry);

@@ -79,13 +79,19 @@ impl Operator {
             Self::Remove(Target { operator, delivery }) => {
                 let local = context.home.public_key(&operator).ok();
                 let key = roster::find_operator(context.client()?, &operator, local).await?;
-                let latest = roster::read(context.client()?).await?.latest_key(key);
+                let roster = roster::read(context.client()?).await?;
+                let latest = roster.latest_key(key);
                 ensure!(
                     latest == key,
                     "that key has been replaced, and the operator's is now {}",
                     latest.printed()
                 );
-                (delivery, keelway_roster::dismissal(key))
+                let (removal, is_proposal) = (roster.dismissal(key), delivery.is_proposal());
+                let exit = delivery.send(context, out, context.network()?, vec![removal.clone()]).await?;
+                if exit == Exit::Done && !is_proposal {
+                    stewards::check_removal(context, context.network()?, &removal).await?;
+                }
+                return Ok(exit);
             }
             Self::Rotate(args) => return args.run(context, out).await,
             Self::List => {

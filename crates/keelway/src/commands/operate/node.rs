@@ -97,7 +97,10 @@ pub struct Target {
 }
 
 /// The chosen key, the other local keys, and then the keys of this machine's nodes, as far as they can be read.
-fn keys_at_hand(context: &Context, config: Option<PathBuf>) -> Result<impl Iterator<Item = SecretKey>> {
+pub(super) fn keys_at_hand(
+    context: &Context,
+    config: Option<PathBuf>,
+) -> Result<impl Iterator<Item = SecretKey>> {
     let names = context.key_name().cloned().into_iter().chain(context.home.keys()?);
     let configs = match config {
         Some(file) => vec![Config::read(&file)?],

@@ -5,7 +5,7 @@ use crate::commands::{change::Proposing, proposal};
 use crate::{context::Context, exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
 use keelway_client::Draft;
-use keelway_format::{Action, decode};
+use keelway_format::{Action, Change, Grants, NsId, decode};
 use keelway_roster::Record;
 
 fn record_in(action: &Action) -> Option<Record> {
@@ -54,6 +54,24 @@ pub async fn check_proposed(context: &Context, action: &Action, laggards: &Lagga
         }
         _ => Ok(()),
     }
+}
+
+/// Fails if `change` is the removal of an operator that has since gone on under another key. A change of key can land at
+/// any moment, so call this after the removal too.
+pub async fn check_removal(context: &Context, ns: NsId, change: &Change) -> Result<()> {
+    let Change::Revoke { keys, grants: Grants::Fall } = change else { return Ok(()) };
+    if ns != context.network()? {
+        return Ok(());
+    }
+    let roster = keelway_ops::roster::read(context.client()?).await?;
+    for latest in keys.iter().map(|key| roster.latest_key(*key)) {
+        ensure!(
+            keys.contains(&latest) || !roster.operators.contains_key(&latest),
+            "the operator's key has been replaced, so this does not remove it: run `keelway operator remove {}`",
+            latest.printed()
+        );
+    }
+    Ok(())
 }
 
 /// Proposes `steps`, or sends them in order as the only steward who must sign.

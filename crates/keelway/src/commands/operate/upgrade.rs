@@ -4,6 +4,7 @@ use super::stewards;
 use crate::commands::change::Proposing;
 use crate::{context::Context, exit::Exit, print::Out};
 use anyhow::{Result, ensure};
+use keelway_ops::stop;
 use keelway_ops::survey::{self, Survey};
 use keelway_ops::upgrade::Progress;
 use keelway_roster::{Record, version::Version};
@@ -29,7 +30,7 @@ impl Args {
         let Some(next) = progress.next else {
             return out.result(&serde_json::to_value(&progress)?, progress).map(|()| Exit::Done);
         };
-        self.laggards.judge(context, survey, &progress).await?;
+        self.laggards.judge(context, survey, &progress, self.proposing.propose.is_none()).await?;
         stewards::send(context, out, vec![Record::Version(next).action()], self.proposing).await
     }
 }
@@ -46,10 +47,17 @@ impl Laggards {
             Exit::NotYet
                 .because(format_args!("{progress}. Submit this once the nodes speak version {version}"))
         );
-        self.judge(context, survey, &progress).await
+        self.judge(context, survey, &progress, true).await
     }
 
-    async fn judge(&self, context: &Context, survey: Survey, progress: &Progress) -> Result<()> {
+    /// A raise stops the laggards, so it asks as `ok-to-stop` does. It gives notice if it `is_due` now and has a key for that.
+    async fn judge(
+        &self,
+        context: &Context,
+        survey: Survey,
+        progress: &Progress,
+        is_due: bool,
+    ) -> Result<()> {
         let lagging = Vec::from_iter(progress.lagging.iter().map(|one| one.key));
         if lagging.is_empty() {
             return Ok(());
@@ -62,7 +70,20 @@ impl Laggards {
         );
         let (client, http) = (context.client()?, super::http(context));
         let survey = survey::put_to_trial(client, &http, survey, |one| one.concerns(&lagging)).await?;
-        let stalls = survey.stalls_without(&lagging).len();
+        let key = super::node::keys_at_hand(context, None)?
+            .find(|key| is_due && stop::may_sign(&survey, key.public()));
+        let stop::Verdict { stalls, stopping } =
+            stop::ask_as(&http, &survey, &lagging, client.network(), key.as_ref()).await?;
+        let (stalls, stopping) =
+            (stalls.len(), Vec::from_iter(stopping.iter().map(|node| survey.name(node))));
+        ensure!(
+            stalls == 0 || stopping.is_empty(),
+            Exit::NotYet.because(format_args!(
+                "{progress}. Without those and {}, which may be stopping, {stalls} committees would have no quorum: \
+                 repeat this once they have restarted, or in a minute",
+                stopping.join(", ")
+            ))
+        );
         ensure!(
             stalls == 0,
             Exit::NotYet.because(format_args!(
