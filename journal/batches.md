@@ -76,7 +76,7 @@ A live page has no tag to decline. An older client gets an empty page at the sam
 
 ## Limits
 
-- A signer that randomizes Ed25519, as Safari's does, makes another salt in each run. A named batch that it repeats in a new run is then told `conflict`, at the first one's number. Nothing lands twice.
+- A signer that randomizes Ed25519, as Safari's does, needs [another source of salts](bugs/randomized-signer-repeats-as-conflict.md). Its named batch is then a `conflict` for other clients with the same key. Nothing lands twice.
 - A member that has copied the remains of a trim, and not yet the next entries, ends inside a batch for a moment. A recovery from that copy alone loses the rest of the batch, as it does any later entry. [The batch then counts as lost](bugs/cut-batch-counts-as-saved.md), and a retry saves all of it anew. Its trimmed entries keep their numbers.
 - A node that the stewards left behind, and that meets a batch before it has read the raise, rejects the batch and must be upgraded like any other.
 - A range that ends inside a batch brings the rest of it through the gateway.

@@ -7,6 +7,8 @@ import type { Store } from "./store.js";
 interface Kept {
   secret: CryptoKey;
   public: string;
+  /** Keys from before 0.7.0 get one when they are next used. */
+  salter?: CryptoKey | undefined;
 }
 
 /** A table whose transactions complete only once they are on disk. Chromium's default does not wait. */
@@ -26,10 +28,10 @@ export async function browserKey(name = "default"): Promise<Key> {
   // The answer is not awaited, since a browser may ask the person first. Workers cannot ask at all.
   if ("persist" in navigator.storage) navigator.storage.persist().catch(() => false);
   const [table, fresh] = [durableTable("keelway-keys", "keys"), await Key.generate()];
-  let kept: Kept = { secret: fresh.secret, public: fresh.public };
+  let kept: Kept = { secret: fresh.secret, public: fresh.public, salter: fresh.salter };
   // One transaction, so two tabs that start together agree on the key.
-  await update<Kept>(name, (old) => (kept = old ?? kept), table);
-  return new Key(kept.secret, kept.public);
+  await update<Kept>(name, (old) => (kept = { ...kept, ...old }), table);
+  return new Key(kept.secret, kept.public, kept.salter);
 }
 
 export function browserStore(name = "default"): Store {

@@ -1,6 +1,7 @@
 /** Secret keys, and what a key can sign with no network: invitations and tokens. */
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
 import { checkFlag, type Codec, decode, encode, u64 } from "./format/codec.js";
@@ -13,15 +14,21 @@ import { only } from "./options.js";
 /** What comes before the seed in an Ed25519 key's PKCS #8 form. */
 const PKCS8 = hexToBytes("302e020100300506032b657004220420");
 
+const HMAC: HmacKeyGenParams = { name: "HMAC", hash: "SHA-512" };
+
 /** An Ed25519 key that WebCrypto holds. Code can sign with it, and cannot read it. */
 export class Key implements Signer {
   /** The public key, as 64 hexadecimal digits. */
   readonly public: string;
 
-  /** `secret` can be stored in IndexedDB or sent to a worker, and stays unreadable there. */
+  /** Whether this platform gives the same signature each time. It is found out at the first batch. */
+  private isSteady: boolean | undefined;
+
+  /** `secret` and `salter` can be stored in IndexedDB or sent to a worker, and stay unreadable there. */
   constructor(
     readonly secret: CryptoKey,
     publicKey: string,
+    readonly salter?: CryptoKey,
   ) {
     this.public = parseKey(publicKey);
   }
@@ -34,7 +41,8 @@ export class Key implements Signer {
   static async generate(): Promise<Key> {
     const pair = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]);
     const { privateKey, publicKey } = pair;
-    return new Key(privateKey, bytesToHex(new Uint8Array(await crypto.subtle.exportKey("raw", publicKey))));
+    const raw = new Uint8Array(await crypto.subtle.exportKey("raw", publicKey));
+    return new Key(privateKey, bytesToHex(raw), await crypto.subtle.generateKey(HMAC, false, ["sign"]));
   }
 
   /** `seed` is 32 bytes, or their hexadecimal digits as a key file holds them. */
@@ -44,11 +52,20 @@ export class Key implements Signer {
       throw new TypeError("a seed is 64 hexadecimal digits and nothing else");
     const pkcs8 = new Uint8Array(concatBytes(PKCS8, hexToBytes(digits)));
     const secret = await crypto.subtle.importKey("pkcs8", pkcs8, "Ed25519", false, ["sign"]);
-    return new Key(secret, bytesToHex(ed25519.getPublicKey(hexToBytes(digits))));
+    const salter = await crypto.subtle.importKey("raw", pkcs8, HMAC, false, ["sign"]);
+    return new Key(secret, bytesToHex(ed25519.getPublicKey(hexToBytes(digits))), salter);
   }
 
   async sign(signed: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
     return new Uint8Array(await crypto.subtle.sign("Ed25519", this.secret, signed));
+  }
+
+  /** A signature, as in other clients, unless the platform randomizes those, as Safari does. */
+  async salt(signed: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
+    const signature = await this.sign(signed);
+    this.isSteady ??= equalBytes(signature, await this.sign(signed));
+    if (this.isSteady || !this.salter) return signature;
+    return new Uint8Array(await crypto.subtle.sign(HMAC, this.salter, signed));
   }
 }
 

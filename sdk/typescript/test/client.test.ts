@@ -131,3 +131,25 @@ test("bad input names its cure", async (t) => {
   writeFileSync(path, "ab");
   await assert.rejects(keyFile(path), /windows.key: a seed is 64 hexadecimal digits/);
 });
+
+test("a named batch is a repeat in a later run, also where signatures are randomized", async (t) => {
+  const { subtle } = crypto;
+  const sign = subtle.sign.bind(subtle);
+  // A salt's signature is never sent, so any bytes can stand for a randomized one.
+  t.mock.method(
+    subtle,
+    "sign",
+    (algorithm: AlgorithmIdentifier, key: CryptoKey, signed: Uint8Array<ArrayBuffer>) =>
+      algorithm === "Ed25519" && Buffer.from(signed).includes("keelway1 salts")
+        ? Promise.resolve(crypto.getRandomValues(new Uint8Array(64)).buffer)
+        : sign(algorithm, key, signed),
+  );
+  const [bus, fresh] = [await client(t), await Key.generate()];
+  const ns = await bus.create(t.name);
+  saved(await bus.set(ns, { batches: true, open: true }));
+  const pay = async (key: Key) =>
+    saved(await bus.writeBatch(ns, ["debit", "credit"], { key, id: "payment" }));
+  assert.deepEqual([await pay(fresh), await pay(new Key(fresh.secret, fresh.public, fresh.salter))], [3, 3]);
+  const seed = "07".repeat(32);
+  assert.deepEqual([await pay(await Key.fromSeed(seed)), await pay(await Key.fromSeed(seed))], [5, 5]);
+});

@@ -5,8 +5,8 @@ use super::{Claim, Group, GroupError, log::Log, record::Record};
 use crate::app_reader::{ANY_SIZE, Catalog, LOOKS_IN_FLIGHT, has_left};
 use crate::client::Client;
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_format::{Entry, Era, NsId, Seq};
-use keelway_protocol::{Cursor, Read, ReadError, Start};
+use keelway_format::{NsId, Seq};
+use keelway_protocol::{Cursor, ReadError, Start};
 use std::collections::BTreeSet;
 
 /// How far a group is behind.
@@ -103,23 +103,6 @@ impl Client {
         Ok(())
     }
 
-    /// Says what to do instead, if a worker that went on with `next` would get part of an atomic batch. What a trim has
-    /// left of one is all that anybody can get.
-    async fn divides_batch(&self, read: &Read, next: &Entry, era: Era) -> Result<Option<String>, ReadError> {
-        let Some((first, last)) = next.batch().map(|all| all.into_inner()).filter(|all| all.0 < next.seq)
-        else {
-            return Ok(None);
-        };
-        match self.look(read, Start::At(next.seq - 1)).await {
-            Err(ReadError::Trimmed { .. }) => return Ok(None),
-            looked => looked?,
-        };
-        let [before, after] = [first - 1, last].map(|seq| Cursor::bare(read.ns, seq, era));
-        Ok(Some(format!(
-            "entries {first} to {last} are one atomic batch: give {after} to pass over it, or {before} to get all of it"
-        )))
-    }
-
     /// The place as a seek stores it, or None in a namespace that has left the app.
     async fn checked(
         &self,
@@ -140,7 +123,7 @@ impl Client {
             let place = if place.is_ahead() { Cursor::bare(ns, place.seq, place.era) } else { place };
             if size > 0
                 && let (_, Some(next)) = self.look(&read, Start::After(place)).await?
-                && let Some(why) = self.divides_batch(&read, &next, era).await?
+                && let Some(why) = self.why_not_from(&read, &next).await?
             {
                 return Ok(Err(refusal(why)));
             }

@@ -30,6 +30,11 @@ export interface Signer {
   readonly public: string;
   /** Signs with Ed25519. */
   sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
+  /**
+   * Secret bytes that are the same whenever the message is. Without this a signature serves, so a signer that randomizes
+   * those needs it for the repeat of a named batch to be no conflict.
+   */
+  salt?(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
 }
 
 /** Where a write's parts are, and what its signers sign. */
@@ -144,7 +149,10 @@ export function sign(body: Body, by: Signer | Signer[]): Promise<Signed> {
   const key = [by].flat()[0]!;
   const digest = saltDigest(body.ns, key.public, body.id);
   if (salts.get(batch)?.digest !== digest)
-    salts.set(batch, { digest, salt: key.sign(message("salt", digest)).then(saltOf) });
+    salts.set(batch, {
+      digest,
+      salt: (key.salt ?? key.sign).call(key, message("salt", digest)).then(saltOf),
+    });
   const salted = (link: Hash) => ({ ...body.action, payload: { ...batch, link } });
   return salts.get(batch)!.salt.then((link) => signAsIs({ ...body, action: salted(link) }, by));
 }
