@@ -88,6 +88,11 @@ impl Policy {
         matches!(self.rule_on(write, Time(0)), Ok(Ok(()) | Err(NotYet::NoWithdrawals)))
     }
 
+    /// The same by a policy that was folded from only some entries, and so may lack a thaw or a withdrawal.
+    pub fn has_rank_for(&self, write: &Write) -> bool {
+        self.rule_on_rights(write, Time(0)) == Ok(Ok(()))
+    }
+
     fn rule_on_rights(&self, write: &Write, time: Time) -> Ruling {
         if let Some(at) = self.deleted_at() {
             return Err(Refusal::Deleted { at });

@@ -126,8 +126,8 @@ pub enum Event {
     #[error("rejected a batch of committee {committee}: {why}")]
     Rejected { committee: Prefix, why: &'static str },
     #[error(
-        "cannot catch up: the leader lacks the entries of {ns} up to {last}, and no trim or retention allows that. \
-         Have the owner trim them, or start the leader with --new-disk"
+        "cannot catch up: the leader lacks the entries of {ns} up to {last}, and shows no trim or retention that allows that. \
+         Start the committee's other members. Start the leader with --new-disk only once a majority runs without it"
     )]
     Unexplained { ns: NsId, last: Seq },
     #[error(

@@ -1,60 +1,256 @@
-//! A leave: the policy entries that trim a namespace, set its retention or say who may, from its first entry on.
+//! A leave: the signed policy entries that let a namespace's first entries go, and those that prove their signers' rights.
+//!
+//! Only its changes of owners make it long. Of everything else, it holds a few entries however many the policy has.
 
-use keelway_format::{Action, Change, Entry, Hashed, NsId, Seq, Setting, check_writes};
+use keelway_format::{
+    Action, Change, Entry, Hash, Hashed, NsId, Retention, Role, Seq, Setting, check_writes,
+};
 use keelway_log::Policy;
+use keelway_marks::rule;
+use std::collections::BTreeSet;
 
-/// Adds a later policy entry, if it trims, sets a retention or says who may. Of the trims, only the highest stays.
-pub fn keep(kept: &mut Vec<Entry>, entry: Entry) {
-    let trim = |entry: &Entry| match entry.write.body.action.changes() {
-        [Change::Trim { floor }] => Some(entry.seq.min(*floor)),
-        _ => None,
-    };
-    let bears = |change: &Change| {
-        let is_it =
-            |one: &Setting| matches!(one, Setting::MaxAge(_) | Setting::MaxBytes(_) | Setting::Recovery(_));
-        matches!(change, Change::Delete | Change::SetOwners(_) | Change::Recover(_))
-            || change.settings().iter().any(is_it)
-    };
-    if let Some(floor) = trim(&entry) {
-        kept.retain(|earlier| trim(earlier).is_none_or(|earlier| floor < earlier));
-        if kept.iter().all(|earlier| trim(earlier).is_none()) {
-            kept.push(entry);
+/// A copy's leave shares one frame of a backup with the rest of its claim.
+const CLAIMED_BYTES: usize = keelway_format::limits::MESSAGE_BYTES - (16 << 10);
+
+/// Picks a leave out of a namespace's entries, which it is given in order.
+#[derive(Default)]
+pub struct Gathering {
+    /// The first entry, the changes of owners with the commitments that they used, and the deletion.
+    chain: Vec<Entry>,
+    /// The latest setting of the recovery keys.
+    commitment: Option<Entry>,
+    /// The entries that make admins, who may trim a group's log.
+    appointments: Vec<Entry>,
+    /// The highest.
+    trim: Option<Entry>,
+    retention: Retention,
+    age: Limit,
+    bytes: Limit,
+}
+
+/// The entries that bound what one limit of a retention can have let go. Each pair set a limit and ended it.
+#[derive(Default)]
+struct Limit {
+    setter: Option<Entry>,
+    latest: Option<[Entry; 2]>,
+    /// With how much it let go.
+    tightest: Option<(u64, [Entry; 2])>,
+}
+
+impl Limit {
+    /// `tightness` is that of the limit which the entry ends, if there was one.
+    fn change(&mut self, entry: &Entry, tightness: Option<u64>) {
+        let Some((setter, tightness)) = self.setter.replace(entry.clone()).zip(tightness) else { return };
+        let pair = self.latest.insert([setter, entry.clone()]);
+        if self.tightest.as_ref().is_none_or(|(most, _)| *most < tightness) {
+            self.tightest = Some((tightness, pair.clone()));
         }
-    } else if entry.seq == 1 || entry.write.body.action.changes().iter().any(bears) {
-        kept.push(entry);
+    }
+
+    fn into_entries(self) -> impl Iterator<Item = Entry> {
+        self.latest.into_iter().chain(self.tightest.map(|(_, pair)| pair)).flatten().chain(self.setter)
     }
 }
 
-/// Adds the entries of another leave.
-pub fn join(kept: &mut Vec<Entry>, other: Vec<Entry>) {
-    for entry in other {
-        if !kept.contains(&entry) {
-            keep(kept, entry);
+impl Gathering {
+    pub fn add(&mut self, entry: Entry) {
+        let changes = entry.write.body.action.changes();
+        let was = self.retention;
+        self.retention = changes.iter().fold(was, |so_far, change| so_far.after(change).unwrap_or(so_far));
+        if self.retention.max_age_ms != was.max_age_ms {
+            self.age.change(&entry, was.max_age_ms.map(|age_ms| entry.time.0.saturating_sub(age_ms)));
+        }
+        if self.retention.max_bytes != was.max_bytes {
+            self.bytes.change(&entry, was.max_bytes.map(|bytes| u64::MAX - bytes));
+        }
+        match changes {
+            _ if entry.seq == 1 => self.chain.push(entry),
+            [Change::SetOwners(_) | Change::Delete] => self.chain.push(entry),
+            [Change::Recover(_)] => self.chain.extend(self.commitment.take().into_iter().chain([entry])),
+            [Change::Trim { .. }] if self.trim.as_ref().map(floor_of) <= Some(floor_of(&entry)) => {
+                self.trim = Some(entry)
+            }
+            [change] if change.settings().iter().any(|one| matches!(one, Setting::Recovery(_))) => {
+                self.commitment = Some(entry)
+            }
+            [change]
+                if matches!(change, Change::SetOverseers { .. }) || change.roles().contains(&Role::Admin) =>
+            {
+                self.appointments.push(entry)
+            }
+            _ => {}
         }
     }
-    kept.sort_by_key(|entry| entry.seq);
+
+    /// The leave that these entries give together with `other`, which may be of a history that a recovery has lost.
+    pub fn join(self, other: Vec<Entry>) -> Vec<Entry> {
+        let mut joined = Self::default();
+        self.into_entries(other).into_iter().for_each(|entry| joined.add(entry));
+        joined.drop_idle_appointments();
+        joined.into_entries(Vec::new())
+    }
+
+    /// Keeps the last grant to the trim's signer, and the overseers who may have made either.
+    fn drop_idle_appointments(&mut self) {
+        let is_group = self.chain.first().is_some_and(
+            |entry| matches!(&entry.write.body.action, Action::Create(first) if first.is_group()),
+        );
+        let Some(trim) = self.trim.as_ref().filter(|_| is_group && rule("recover.leaves_prove_admins"))
+        else {
+            return self.appointments.clear();
+        };
+        let granted = |entry: &Entry, key| entry.write.body.action.changes()[0].granted_keys().contains(&key);
+        let is_basis = |entry: &&Entry| {
+            entry.seq < trim.seq && trim.write.signatures().any(|(key, _)| granted(entry, key))
+        };
+        let oversees =
+            |entry: &Entry| matches!(entry.write.body.action.changes(), [Change::SetOverseers { .. }]);
+        let basis =
+            self.appointments.iter().filter(|entry| !oversees(entry)).rfind(is_basis).map(|entry| entry.seq);
+        self.appointments.retain(|entry| Some(entry.seq) == basis || oversees(entry));
+    }
+
+    fn into_entries(self, other: Vec<Entry>) -> Vec<Entry> {
+        let mut all = self.chain;
+        all.extend(self.commitment.into_iter().chain(self.appointments).chain(self.trim));
+        all.extend(self.age.into_entries().chain(self.bytes.into_entries()).chain(other));
+        let mut seen = BTreeSet::new();
+        all.retain(|entry| seen.insert((entry.seq, entry.write.hash())));
+        all.sort_by_key(|entry| entry.seq);
+        all
+    }
 }
 
-/// Whether `entry` is none of the `known` ones again, and is signed by keys that had the right under their `policy`.
-pub fn may_follow(ns: NsId, (known, policy): (&[Entry], Option<&Policy>), entry: &Entry) -> bool {
-    let is_entitled = match (policy, &entry.write.body.action) {
-        (None, Action::Create(first)) => first.id() == ns,
-        (Some(policy), Action::Change(_)) => policy.entitles(&entry.write),
-        _ => false,
-    };
-    is_entitled
-        && entry.write.body.ns == ns
-        && known.iter().all(|one| one.write.body != entry.write.body)
-        && check_writes([&Hashed::new(entry.write.clone())].into_iter()) == [Ok(())]
+fn floor_of(trim: &Entry) -> Seq {
+    match trim.write.body.action.changes() {
+        [Change::Trim { floor }] => trim.seq.min(*floor),
+        _ => 0,
+    }
 }
 
-/// Whether the namespace's owners have signed away the entries below `floor`.
+/// The rights by which the next entry of a leave is judged.
+pub struct Rights {
+    ns: NsId,
+    policy: Option<Box<Policy>>,
+    /// What was signed for each change so far.
+    signed: BTreeSet<Hash>,
+}
+
+impl Rights {
+    pub fn new(ns: NsId) -> Self {
+        Self { ns, policy: None, signed: BTreeSet::new() }
+    }
+
+    /// Takes in the next entry that is known to be the namespace's own.
+    pub fn learn(&mut self, entry: &Entry) {
+        let gives_less =
+            |change: &Change| !change.roles().is_empty() && !change.roles().contains(&Role::Admin);
+        // Nearly all of a large policy is grants that let nobody trim.
+        if entry.seq == 1 || !entry.write.body.action.changes().iter().all(gives_less) {
+            self.signed.insert(digest(entry));
+            Policy::fold(&mut self.policy, &entry.write, entry.seq);
+        }
+    }
+
+    /// Whether `entry` is none of the earlier ones again, and is signed by keys that had the right.
+    pub fn admit(&self, entry: &Entry) -> bool {
+        let is_entitled = match (&self.policy, &entry.write.body.action) {
+            (None, Action::Create(first)) => first.id() == self.ns,
+            (Some(policy), Action::Change(_)) => policy.has_rank_for(&entry.write),
+            _ => false,
+        };
+        is_entitled
+            && entry.write.body.ns == self.ns
+            && !self.signed.contains(&digest(entry))
+            && check_writes([&Hashed::new(entry.write.clone())].into_iter()) == [Ok(())]
+    }
+}
+
+fn digest(Entry { write, .. }: &Entry) -> Hash {
+    write.body.digest(write.author())
+}
+
+/// Whether a backup can hold this leave, and keys that had the right have signed away the entries below `floor` in it.
 pub(crate) fn allows(ns: NsId, leave: &[Entry], floor: Seq) -> bool {
-    let mut policy = None;
-    for (at, entry) in leave.iter().enumerate() {
-        if may_follow(ns, (&leave[..at], policy.as_deref()), entry) {
-            Policy::fold(&mut policy, &entry.write, entry.seq);
+    if !borsh::object_length(leave).is_ok_and(|bytes| bytes <= CLAIMED_BYTES) {
+        return false;
+    }
+    let mut rights = Rights::new(ns);
+    for entry in leave {
+        if rights.admit(entry) {
+            rights.learn(entry);
         }
     }
-    policy.is_some_and(|policy| policy.may_start_at(floor))
+    rights.policy.is_some_and(|policy| policy.may_start_at(floor))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Body, FirstPolicy, Grants, Order, Owners, SecretKey, Time, WriteId};
+
+    fn key(seed: u8) -> SecretKey {
+        SecretKey::from_seed([seed; 32])
+    }
+
+    fn admin(seed: u8) -> Change {
+        Change::Grant { role: Role::Admin, keys: vec![key(seed).public()] }
+    }
+
+    /// The log of a group that key 1 owns, with these changes by these keys. Each grant knows of all that is before it.
+    fn group(changes: Vec<(u8, Change)>) -> Vec<Entry> {
+        let name = FirstPolicy::group_prefix(NsId([8; 32]), false) + "mail";
+        let first = FirstPolicy::plain(NsId([9; 32]), key(1).public(), &name);
+        let (ns, creation) = (first.id(), (1, Action::Create(Box::new(first))));
+        let actions = changes.into_iter().map(|(signer, change)| (signer, Action::change(change)));
+        let entry = |(seq, (signer, action)): (Seq, (u8, Action))| {
+            let knows = if action.changes().iter().any(|one| !one.roles().is_empty()) { seq - 1 } else { 0 };
+            let body = Body::new(ns, WriteId::Auto { deadline: Time(9), nonce: seq }, action);
+            let write = Body { order: Order::knowing(0, knows, None), ..body }.sign(&key(signer));
+            Entry { seq, time: Time(1), write }
+        };
+        (1..).zip([creation].into_iter().chain(actions)).map(entry).collect()
+    }
+
+    fn leave_of(log: &[Entry]) -> Vec<Entry> {
+        let mut gathering = Gathering::default();
+        log.iter().for_each(|entry| gathering.add(entry.clone()));
+        gathering.join(Vec::new())
+    }
+
+    #[test]
+    fn an_admins_trim_comes_with_the_grant_and_the_owners_behind_it() {
+        let heirs = Owners::new(1, vec![key(2).public()]);
+        let recovery = |owners: &Owners| Change::SetRecovery(Some(owners.commitment()));
+        let log = group(vec![
+            (1, admin(5)),
+            (1, Change::withdraw([Role::Admin], vec![key(5).public()])),
+            (1, recovery(&Owners::new(1, vec![key(3).public()]))),
+            (1, recovery(&heirs)),
+            (2, Change::Recover(heirs)),
+            (2, admin(5)),
+            (2, admin(6)),
+            (6, Change::Trim { floor: 3 }),
+            (5, Change::Trim { floor: 9 }),
+            (2, admin(5)),
+        ]);
+        let (ns, leave) = (log[0].write.body.ns, leave_of(&log));
+        assert_eq!(Vec::from_iter(leave.iter().map(|entry| entry.seq)), [1, 5, 6, 7, 10]);
+        assert_eq!([9, 10].map(|floor| allows(ns, &leave, floor)), [true, false]);
+        for left_out in 0..leave.len() {
+            assert!(!allows(ns, &[&leave[..left_out], &leave[left_out + 1..]].concat(), 9));
+        }
+    }
+
+    #[test]
+    fn an_admin_who_is_known_to_be_revoked_gives_no_leave_and_no_trim_counts_twice() {
+        let revocation = Change::Revoke { keys: vec![key(5).public()], grants: Grants::Stand };
+        let trim = Change::Trim { floor: 99 };
+        let log = group(vec![(1, admin(5)), (1, trim.clone()), (1, revocation), (5, trim)]);
+        let mut rights = Rights::new(log[0].write.body.ns);
+        log[..3].iter().for_each(|entry| rights.learn(entry));
+        assert!(rights.admit(&log[4]) && !rights.admit(&Entry { seq: 50, ..log[2].clone() }));
+        rights.learn(&log[3]);
+        assert!(!rights.admit(&log[4]));
+    }
 }

@@ -8,16 +8,16 @@
 use super::changes;
 use crate::messages::copies::Leave;
 use keelway_format::{Change, Entry, NsId, Retention, Seq, Time};
-use keelway_log::Policy;
 use keelway_marks::rule;
-use keelway_recover::leave::{join, keep};
+use keelway_recover::leave::{Gathering, Rights};
 use keelway_store::{self as store, Disk, StoreError};
 
 /// How far the stamp of a floor's batch may be behind the time for which the floor was worked out.
 pub(crate) const STAMP_LAG_MS: u64 = 5_000;
-/// One answer ends once this many policy entries have been read for it, or this many are in it.
+/// One answer ends once this many policy entries have been read for it.
 const READ_PER_ANSWER: usize = 1 << 16;
-const SENT_PER_ANSWER: usize = 1 << 10;
+/// It takes no second leave that would bring its entries past this size.
+const BYTES_PER_ANSWER: usize = 1 << 20;
 
 /// Why a node's disk may lack the first entries of a namespace.
 #[derive(Clone)]
@@ -54,11 +54,9 @@ struct History {
 }
 
 impl History {
-    fn of(entries: &[Entry], now: Time) -> Self {
-        let mut history = Self::default();
-        entries.iter().for_each(|entry| history.fold(entry));
-        history.end_retention(Seq::MAX, now);
-        history
+    fn at(mut self, now: Time) -> Self {
+        self.end_retention(Seq::MAX, now);
+        self
     }
 
     fn fold(&mut self, entry: &Entry) {
@@ -86,28 +84,36 @@ impl History {
     }
 }
 
-/// Those of the policy entries on this disk that [`keep`] keeps. It adds the number that it has read to `read`.
-fn bearing(disk: &Disk, ns: NsId, read: &mut usize) -> Result<Vec<Entry>, StoreError> {
-    let (mut kept, mut from) = (Vec::new(), Some(1));
+/// Passes on each policy entry that this disk has of the namespace, in order, and returns their number.
+fn read_policy(disk: &Disk, ns: NsId, mut take: impl FnMut(Entry)) -> Result<usize, StoreError> {
+    let (mut read, mut from) = (0, Some(1));
     while let Some(first) = from {
         let (entries, more) = store::read_policy(disk, ns, first, Seq::MAX)?;
-        (from, *read) = (entries.last().filter(|_| more).map(|last| last.seq + 1), *read + entries.len());
-        entries.into_iter().for_each(|entry| keep(&mut kept, entry));
+        (from, read) = (entries.last().filter(|_| more).map(|last| last.seq + 1), read + entries.len());
+        entries.into_iter().for_each(&mut take);
     }
-    Ok(kept)
+    Ok(read)
 }
 
-/// This disk's leave for what it has dropped of the first few namespaces.
+/// This disk's leave for what it has dropped of the first few namespaces. That of the first may be only a part.
 pub(crate) fn leave(disk: &Disk, namespaces: Vec<(NsId, Unapplied)>) -> Result<Vec<Leave>, StoreError> {
     let (mut all, mut read, mut sent) = (Vec::new(), 0, 0);
     for (ns, Unapplied { changes, bytes }) in namespaces {
-        let mut entries = bearing(disk, ns, &mut read)?;
-        changes.into_iter().for_each(|entry| keep(&mut entries, entry));
+        let mut gathering = Gathering::default();
+        read += read_policy(disk, ns, |entry| gathering.add(entry))?;
+        changes.into_iter().for_each(|entry| gathering.add(entry));
         // A recovery may have lost the trim that this disk's floor rests on.
-        join(&mut entries, store::kept_leave(disk, ns)?);
-        sent += entries.len();
-        all.push(Leave { ns, entries, bytes: store::held_bytes(disk, ns)? + bytes });
-        if read >= READ_PER_ANSWER || sent >= SENT_PER_ANSWER {
+        let entries = gathering.join(store::kept_leave(disk, ns)?);
+        let mut leave = Leave { ns, entries, bytes: store::held_bytes(disk, ns)? + bytes };
+        if rule("core.leaves_are_bounded") {
+            leave.cut();
+            sent += leave.entry_bytes();
+        }
+        if sent > BYTES_PER_ANSWER && !all.is_empty() {
+            break;
+        }
+        all.push(leave);
+        if read >= READ_PER_ANSWER || sent > BYTES_PER_ANSWER {
             break;
         }
     }
@@ -119,26 +125,32 @@ pub(crate) fn leave(disk: &Disk, namespaces: Vec<(NsId, Unapplied)>) -> Result<V
 pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(NsId, Grounds)>, StoreError> {
     let mut all = Vec::new();
     for Leave { ns, entries, bytes } in leave {
-        let (mut last, mut known, mut policy) = (store::size(disk, ns)?, bearing(disk, ns, &mut 0)?, None);
-        known.iter().for_each(|entry| Policy::fold(&mut policy, &entry.write, entry.seq));
+        let (mut last, mut rights) = (store::size(disk, ns)?, Rights::new(ns));
+        let (mut history, mut gathering) = (History::default(), Gathering::default());
+        let mut take = |rights: &mut Rights, entry| {
+            rights.learn(&entry);
+            history.fold(&entry);
+            gathering.add(entry);
+        };
+        read_policy(disk, ns, |entry| take(&mut rights, entry))?;
         for entry in entries {
-            let is_signed = || keelway_recover::leave::may_follow(ns, (&known, policy.as_deref()), &entry);
-            if last < entry.seq && (is_signed() || !rule("core.leave_is_signed")) {
+            if last < entry.seq && (rights.admit(&entry) || !rule("core.leave_is_signed")) {
                 last = entry.seq;
-                Policy::fold(&mut policy, &entry.write, entry.seq);
-                known.push(entry);
+                take(&mut rights, entry);
             }
         }
-        let History { trimmed, aged, sized, .. } = History::of(&known, now);
+        let History { trimmed, aged, sized, .. } = history.at(now);
         let sized = sized.filter(|(fewest, _)| *fewest <= bytes).map_or(0, |(_, until)| until);
-        all.push((ns, Grounds { leave: known, below: trimmed.max(sized), aged }));
+        all.push((ns, Grounds { leave: gathering.join(Vec::new()), below: trimmed.max(sized), aged }));
     }
     Ok(all)
 }
 
 /// `floor`, or as much of it as this disk's copy of the namespace explains at the log time `now`.
 pub(crate) fn explained(disk: &Disk, ns: NsId, floor: Seq, now: Time) -> Result<Seq, StoreError> {
-    let History { trimmed, aged, sized, .. } = History::of(&bearing(disk, ns, &mut 0)?, now);
+    let mut history = History::default();
+    read_policy(disk, ns, |entry| history.fold(&entry))?;
+    let History { trimmed, aged, sized, .. } = history.at(now);
     let most = store::highest_floor(disk, ns, floor, |extent, bytes_after| match sized {
         _ if extent.time < aged => extent.last() + 1,
         Some((fewest, until)) if fewest <= bytes_after => until.min(extent.last() + 1),
@@ -147,4 +159,64 @@ pub(crate) fn explained(disk: &Disk, ns: NsId, floor: Seq, now: Time) -> Result<
         _ => 0,
     })?;
     Ok(floor.min(most.max(trimmed)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::{Action, Body, FirstPolicy, PublicKey, Setting, WriteId};
+    use keelway_log::Policy;
+    use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
+
+    /// A seeded policy of trims and retentions.
+    fn policy(seed: u64) -> Vec<Entry> {
+        let first = FirstPolicy::plain(NsId([9; 32]), PublicKey([1; 32]), "queue");
+        let (ns, mut random) = (first.id(), ChaCha8Rng::seed_from_u64(seed));
+        let entry = |seq: Seq| {
+            let dice = random.random::<[u8; 3]>().map(u64::from);
+            let limit = |die: u64| (die > 80).then_some(die * 1_000);
+            let action = Action::change(match dice[0] % 4 {
+                0 => Change::Trim { floor: dice[1] % 40 },
+                1 => Change::set([Setting::MaxAge(limit(dice[1]))]),
+                2 => Change::set([Setting::MaxBytes(limit(dice[1]))]),
+                _ => {
+                    Change::SetRetention(Retention { max_age_ms: limit(dice[1]), max_bytes: limit(dice[2]) })
+                }
+            });
+            let action = if seq == 1 { Action::Create(Box::new(first.clone())) } else { action };
+            let body = Body::new(ns, WriteId::Auto { deadline: Time(0), nonce: seq }, action);
+            Entry { seq, time: Time(1_000_000 + seq * 10_000), write: body.with_shares(Vec::new()) }
+        };
+        (1..=1 + seed % 100).map(entry).collect()
+    }
+
+    fn fold<'a>(entries: impl Iterator<Item = &'a Entry>) -> (History, Option<Seq>) {
+        let (mut history, mut policy) = (History::default(), None);
+        for entry in entries {
+            history.fold(entry);
+            Policy::fold(&mut policy, &entry.write, entry.seq);
+        }
+        let barred = policy.and_then(|policy| (1..200).find(|floor| !policy.may_start_at(*floor)));
+        (history.at(Time(2_010_000)), barred)
+    }
+
+    #[test]
+    fn a_few_entries_explain_all_that_a_whole_policy_does() {
+        for seed in 0..1_000 {
+            let (all, mut gathering) = (policy(seed), Gathering::default());
+            all.iter().for_each(|entry| gathering.add(entry.clone()));
+            let leave = gathering.join(Vec::new());
+            assert!(leave.len() <= 12, "seed {seed}");
+            let (whole, barred) = fold(all.iter());
+            for size in [1, all.len() / 2 + 1] {
+                let later = leave.iter().filter(|entry| entry.seq > size as Seq);
+                let (short, barred_by_leave) = fold(all[..size].iter().chain(later));
+                assert_eq!(
+                    (short.trimmed, short.sized, barred_by_leave),
+                    (whole.trimmed, whole.sized, barred)
+                );
+                assert!(short.aged >= whole.aged, "seed {seed}");
+            }
+        }
+    }
 }

@@ -4,7 +4,7 @@ use super::gaps::{runs, whole_entries};
 use super::read::{Copy, Reader};
 use super::{Entries, Gap, Record};
 use crate::frames::FileError;
-use crate::leave;
+use crate::leave::Gathering;
 use keelway_format::{Entry, Seq};
 use std::io::{Read, Seek};
 use std::ops::RangeInclusive;
@@ -42,7 +42,7 @@ impl Stock {
         batch.filter(|batch| batch.contains(&seq)).map_or(seq, |batch| *batch.end())
     }
 
-    fn add(&mut self, entry: Entry, frame: u64) {
+    fn add(&mut self, entry: Entry, frame: u64, leave: &mut Gathering) {
         match self.stretches.last_mut() {
             Some(last) if entry.seq <= last.seqs.last => return,
             Some(last) if (last.frame, last.seqs.last + 1) == (frame, entry.seq) => last.seqs.last += 1,
@@ -50,13 +50,13 @@ impl Stock {
         }
         self.batches
             .extend(Some(entry.span()).filter(|all| *all.start() < entry.seq && *all.end() == entry.seq));
-        leave::keep(&mut self.leave, entry);
+        leave.add(entry);
     }
 }
 
 impl<R: Read + Seek> Reader<R> {
     pub fn stock(&mut self, copy: &Copy) -> Result<Stock, FileError> {
-        let (mut stock, mut from) = (Stock::default(), copy.earlier.start);
+        let (mut stock, mut leave, mut from) = (Stock::default(), Gathering::default(), copy.earlier.start);
         while from < copy.data.end {
             self.frames.go_to(from)?;
             let entries = match self.frames.next()? {
@@ -68,10 +68,10 @@ impl<R: Read + Seek> Reader<R> {
                 _ => Vec::new(),
             };
             let entries = entries.into_iter().filter(|entry| (1..=copy.last()).contains(&entry.seq));
-            entries.for_each(|entry| stock.add(entry, from));
+            entries.for_each(|entry| stock.add(entry, from, &mut leave));
             from = self.frames.end;
         }
-        leave::join(&mut stock.leave, copy.claim.drops.leave.clone());
+        stock.leave = leave.join(copy.claim.drops.leave.clone());
         Ok(stock)
     }
 

@@ -44,6 +44,7 @@ mod lapses;
 mod late_seats;
 mod latest;
 mod leaps;
+mod leaves;
 mod level;
 mod lone_writes;
 mod members;
