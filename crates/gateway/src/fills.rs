@@ -5,7 +5,7 @@
 //! asks for a single entry if the [recent pages](crate::recent) hold the rest.
 
 use crate::follows::Follows;
-use crate::recent::log_of;
+use crate::recent::{Recent, log_of};
 use crate::sessions::{Call, Open};
 use crate::{BUSY_RETRY_MS, Context, Gateway, Kind, Way};
 use foldhash::HashMap;
@@ -89,8 +89,9 @@ impl Fills {
         self.made_bytes < MADE_BYTES_PER_POLL || !rule("gateway.a_poll_makes_few_pages")
     }
 
-    pub fn made(&mut self, page: &Page) {
-        self.made_bytes += page.payload_bytes();
+    /// Counts a page that was just read from `recent`.
+    pub fn made(&mut self, page: &Page, recent: &mut Recent) {
+        self.made_bytes += page.payload_bytes().max(recent.take_cut_bytes());
     }
 
     /// The tag of the query that no other fill waits for, and when that left.
@@ -172,6 +173,7 @@ impl Gateway {
     /// Sends a query for the earliest entry that each line wants, unless it has one that may yet be answered.
     pub(crate) fn ask_for_lines(&mut self, cx: Context<'_>) {
         self.follows.fills.made_bytes = 0;
+        self.follows.recent.take_cut_bytes();
         while let Some(id) = self.follows.fills.restless.pop_first() {
             let is_free = |line: &&Line| line.out.is_none_or(|sent| sent.at + self.limits.give_up <= cx.now);
             let line = self.follows.fills.lines.get(&id).filter(is_free);
@@ -229,7 +231,7 @@ impl Gateway {
                                 recent.read(log_of(page), first..=last, limits::PAGE_BYTES, cx.now)
                             })??;
                             mark("gateway.filled_from_memory");
-                            fills.made(&page);
+                            fills.made(&page, recent);
                             Some(page)
                         };
                         let kept = made.entry((first, last)).or_insert_with(make).clone();

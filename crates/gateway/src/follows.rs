@@ -51,6 +51,7 @@ struct Scout {
 pub(crate) struct Follows {
     all: BTreeSet<(NsId, Call)>,
     granted: BTreeSet<(NsId, Call)>,
+    ungranted: BTreeSet<(NsId, Call)>,
     /// For each connection with a granted follow, the lowest head at which one started.
     starts: BTreeMap<(NsId, Session), Seq>,
     /// The granted follows that have tokens, by when those expire.
@@ -87,8 +88,12 @@ impl Follows {
     pub fn set(&mut self, open: &Open, is_granted: bool) {
         let (ns, call) = (open.ask.ns(), open.call());
         let expiry = open.token().map(|token| (ns, token.expires, call));
-        self.all.insert((ns, call));
+        if self.all.insert((ns, call)) {
+            self.watchers.add_follow(ns, call.0);
+        }
+        self.watchers.set_granted(ns, call, is_granted);
         if let Some(start) = open.start.filter(|_| is_granted) {
+            self.ungranted.remove(&(ns, call));
             self.granted.insert((ns, call));
             self.starts
                 .entry((ns, call.0))
@@ -96,6 +101,7 @@ impl Follows {
                 .or_insert(start);
             self.expiries.extend(expiry);
         } else {
+            self.ungranted.insert((ns, call));
             self.granted.remove(&(ns, call));
             if self.granted.range((ns, (call.0, 0))..=(ns, (call.0, Tag::MAX))).next().is_none() {
                 self.starts.remove(&(ns, call.0));
@@ -110,7 +116,8 @@ impl Follows {
         self.set(open, false);
         self.all.remove(&(ns, open.call()));
         self.refused.remove(&(ns, open.call()));
-        self.watchers.remove(ns, open.call());
+        self.ungranted.remove(&(ns, open.call()));
+        self.watchers.remove_follow(ns, open.call());
         let was_last = !self.has(ns);
         if was_last {
             self.disband(ns, out);
@@ -143,7 +150,7 @@ impl Follows {
     }
 
     pub fn are_all_granted(&self, ns: NsId) -> bool {
-        self.of(ns).count() == self.granted.range((ns, FIRST_CALL)..=(ns, LAST_CALL)).count()
+        self.ungranted.range((ns, FIRST_CALL)..=(ns, LAST_CALL)).next().is_none()
     }
 
     pub fn has(&self, ns: NsId) -> bool {
@@ -236,8 +243,8 @@ impl Follows {
         let (mut parts, mut indexes, mut copies) = (BTreeMap::new(), BTreeMap::new(), 0);
         let ns = last.head.item.ns;
         let is_watched = self.watchers.stir(ns);
-        let only_watches = |session| is_watched && self.watchers.are(ns, self.of_session(ns, session));
-        for (session, start) in self.audience(ns).filter(|(session, _)| !only_watches(*session)) {
+        let wants_pages = |session| !is_watched || self.watchers.wants_pages(ns, session);
+        for (session, start) in self.audience(ns).filter(|(session, _)| wants_pages(*session)) {
             let start = if rule("gateway.follows_get_no_earlier_pages") { start } else { 0 };
             let start = start.max(pages[0].left.size());
             let part = || {

@@ -35,6 +35,8 @@ struct Kept {
     last: Seq,
     /// Made when a part is first wanted.
     index: Option<Index>,
+    /// The part with only its last entry, which watchers may ask for again and again.
+    newest: Option<Arc<Page>>,
     bytes: usize,
     came_at: Duration,
 }
@@ -45,9 +47,15 @@ pub struct Recent {
     pages: BTreeMap<(Log, Seq), Kept>,
     by_age: BTreeSet<(Duration, (Log, Seq))>,
     bytes: usize,
+    cut_bytes: usize,
 }
 
 impl Recent {
+    /// The length of the writes at which parts have been cut since the last call.
+    pub(crate) fn take_cut_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.cut_bytes)
+    }
+
     pub(crate) fn forget(&mut self, ns: NsId) {
         while let Some((&key, _)) = self.pages.range(((ns, 0), 0)..=((ns, Era::MAX), Seq::MAX)).next() {
             self.drop_page(key);
@@ -59,7 +67,8 @@ impl Recent {
         if self.pages.get(&key).map_or(page.left.size(), |kept| kept.last) < last {
             self.drop_page(key);
             let bytes = memory_bytes(page);
-            self.pages.insert(key, Kept { page: page.clone(), last, index: None, bytes, came_at: now });
+            let kept = Kept { page: page.clone(), last, index: None, newest: None, bytes, came_at: now };
+            self.pages.insert(key, kept);
             self.by_age.insert((now, key));
             self.bytes += bytes;
             self.thin(now);
@@ -91,13 +100,23 @@ impl Recent {
         {
             let part = if next == kept.page.first() && kept.last <= last {
                 kept.page.clone()
+            } else if let Some(newest) = kept.newest.as_ref().filter(|_| next == kept.last) {
+                newest.clone()
             } else {
                 if kept.index.is_none() {
                     kept.index = Some(Index::of(&kept.page)?);
                     let more = INDEX_BYTES_PER_ENTRY * (kept.last - kept.page.left.size()) as usize;
                     (kept.bytes, self.bytes) = (kept.bytes + more, self.bytes + more);
                 }
-                Arc::new(kept.index.as_ref()?.cut(&kept.page, next, last.min(kept.last))?)
+                let index = kept.index.as_ref()?;
+                let part = Arc::new(index.cut(&kept.page, next, last.min(kept.last))?);
+                self.cut_bytes += index.write_bytes(&kept.page, next);
+                if next == kept.last {
+                    let more = memory_bytes(&part);
+                    (kept.bytes, self.bytes) = (kept.bytes + more, self.bytes + more);
+                    kept.newest = Some(part.clone());
+                }
+                part
             };
             (next, bytes) = (part.last() + 1, bytes + part.payload_bytes());
             parts.push(part);

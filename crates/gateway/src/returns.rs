@@ -94,7 +94,7 @@ impl Gateway {
             };
             let Some(page) = may_make.then(read).flatten() else { return };
             (sent, bytes) = (page.last(), bytes + page.payload_bytes());
-            self.follows.fills.made(&page);
+            self.follows.fills.made(&page, &mut self.follows.recent);
             self.out.reply(call.0, Reply::Live(page));
         }
         mark("gateway.reader_returned");

@@ -39,6 +39,19 @@ impl Index {
         Some(Self { ends, hashes })
     }
 
+    /// The length of the write that holds entry `seq`. A cut there copies and hashes all of it, however little it keeps.
+    pub fn write_bytes(&self, page: &Page, seq: Seq) -> usize {
+        let (at, mut run_at) = ((seq - page.first()) as usize, 0);
+        for run in &page.runs {
+            let ends = &self.ends[run_at..][..run.count as usize];
+            if let Some(end) = ends.get(at - run_at) {
+                return end - ends[..ends.partition_point(|one| one < end)].last().unwrap_or(&0);
+            }
+            run_at += ends.len();
+        }
+        0
+    }
+
     /// The entries from `first` to `last`, which the page must hold, and the rest of an atomic batch that they end in.
     pub fn cut(&self, page: &Page, first: Seq, last: Seq) -> Option<Page> {
         let hashes =
