@@ -33,4 +33,6 @@ The first two ran in turn, and so did the last two. Before the wave, each second
 **The aim of 100 ms is still missed, and the wave itself now ends later,** after 8.2 s and not 6.4. The host is still full from the wave's first second on. In that second the generator and the gateways read 100,000 writes whatever the period is. Then the gateways make 1,200 to 1,700 dials a second, since each meets nearly every node for the first time.
 A wave that entered through members to which a gateway has links would spare those.
 
+**A connection's period is also bounded by its own burst,** since [a stranger's wave](bugs/strangers-wave-costs-last-second-bids.md) held up everybody's writes. The table is from before that. Each connection of `wake-up.toml` wakes 100 namespaces and so reaches the longest period, but its first writes now leave sooner. That has not been measured at full size.
+
 A lone burst on an idle network pays too: writes to more than eight sleeping namespaces at once wait some tens of ms at their gateway. Follows and other reads are not spread out.

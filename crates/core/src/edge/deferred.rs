@@ -94,11 +94,6 @@ impl Deferred {
         (self.senders.get(&session).map_or(0, |sender| sender.bytes), self.bytes)
     }
 
-    /// Those that one connection has writes for.
-    pub fn namespaces(&self, session: Session) -> impl Iterator<Item = NsId> {
-        self.senders.get(&session).into_iter().flat_map(|sender| &sender.namespaces).copied()
-    }
-
     pub fn push(&mut self, (session, tag): (Session, Tag), write: Write, bytes: usize, came_at: Duration) {
         let (ns, sender) = (write.body.ns, self.senders.entry(session).or_default());
         let Herd { lines, doomed, .. } = self.herds.entry(ns).or_default();

@@ -12,6 +12,7 @@ mod waves;
 
 use crate::intake::{self, Checked, Intake, SUSPECT_RETRY_MS, Side, Unchecked};
 use deferred::{Deferred, Waiting};
+use keelway_format::limits::HELD_COMMITTEES;
 use keelway_format::wire::{Reply, Request, VERSION};
 use keelway_format::{Action, Decline, NotYet, NsId, Prefix, PublicKey, Ticket, Time, Write};
 use keelway_gateway::{Gateway, Output, Stock};
@@ -137,6 +138,7 @@ impl Edge {
 
     pub fn close(&mut self, session: Session) {
         self.deferred.close(session);
+        self.waves.close(session);
         self.steering.close(session);
         self.gateway.close(session);
     }
@@ -151,9 +153,8 @@ impl Edge {
     }
 
     /// Tells a client which committees' writes wait here through no fault of this node.
-    pub fn tell_what_is_held(&mut self, session: Session, view: &View) {
-        let in_wave = self.deferred.namespaces(session).filter(|_| self.waves.is_holding());
-        let committees = in_wave.map(|ns| view.network.directory.owner(ns).committee).collect();
+    pub fn tell_what_is_held(&mut self, session: Session) {
+        let committees = self.waves.awaited_by(session).take(HELD_COMMITTEES).collect();
         self.gateway.tell_what_is_held(session, committees);
     }
 
@@ -162,11 +163,12 @@ impl Edge {
             return false;
         }
         let (ns, cx) = (write.body.ns, view.network);
+        let (is_behind, is_busy) = (self.deferred.has(ns), |committee| self.gateway.is_busy(committee));
         let is_in_wave = matches!(write.body.action, Action::Data { .. })
             && cx.nodes.len() > tuning.wave_nodes
-            && self.waves.holds(ns, |committee| self.gateway.is_busy(committee), tuning.wakings_at_once, cx)
+            && self.waves.holds((session, ns), is_behind, is_busy, tuning.wakings_at_once, cx)
             && rule("core.waves_wait_for_slots");
-        is_in_wave || self.deferred.has(ns) || self.gateway.is_stocked(ns, cx)
+        is_in_wave || is_behind || self.gateway.is_stocked(ns, cx)
     }
 
     /// Gives the gateway the requests whose checks are back.

@@ -72,10 +72,8 @@ impl Node {
                 Desk::show_decree((session, tag), era, host)
             }
             request if request == Request::STEWARDS => Desk::show_stewards(session, host),
-            request if request == Request::HELD => edge.tell_what_is_held(session, &host.for_edge().0),
-            Request::Newest { tag, after } => {
-                edge.gateway.ask_for_newest(session, tag, after, host.now.elapsed)
-            }
+            request if request == Request::HELD => edge.tell_what_is_held(session),
+            Request::Newest { tag, after } => edge.gateway.ask_for_newest(session, tag, after),
             Request::Ticket(ticket) => {
                 show_ticket(&mut edge.intake, Asker::direct(host.out.me, session), *ticket, host)
             }

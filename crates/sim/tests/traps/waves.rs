@@ -95,6 +95,29 @@ fn a_namespace_in_use_passes_a_wave_whose_writes_keep_their_order_and_their_gate
 }
 
 #[test]
+fn a_strangers_wave_holds_up_no_other_connections_writes() {
+    const PASS: &str = "the owner's writes pass";
+    needs("core.waves_hold_each_connection_by_its_own_burst", PASS, || {
+        let mut alarms = Alarms::new(ms(20))?;
+        let Alarms { stage, owner, apps, users } = &mut alarms;
+        let (key, stranger) = (stage.new_key(), stage.user(&[GATEWAYS[0]], false));
+        // It also names some of the owner's namespaces, whose writes are then behind its own.
+        let unknown =
+            (0..300).map(|n| FirstPolicy::plain(stage.network(), key.public(), &format!("{n}")).id());
+        for ns in Vec::from_iter(unknown.chain(apps[..4].iter().map(|app| app.ns))) {
+            stage.send(stranger, Draft::data(ns, &key, "noise"), ms(5_000));
+        }
+        stage.run_for(ms(100))?;
+        let bid = |app: &App| stage.send(users[0], Draft::data(app.ns, owner, "bid"), ms(30_000));
+        let bids = Vec::from_iter(apps[..12].iter().map(bid));
+        stage.run_for(ms(250))?;
+        expect(unanswered(stage, &bids) == 0, PASS)?;
+        stage.run_for(ms(6_000))?;
+        alarms.end()
+    });
+}
+
+#[test]
 fn gateways_with_processors_to_spare_hold_a_wave_for_only_a_few_slots() {
     holds(|| {
         let mut alarms = Alarms::new(Duration::ZERO)?;
