@@ -21,6 +21,10 @@ const RESERVE_DIVISOR: u64 = 16;
 /// The first items of each admin or inviter can come from its rank's reserve. They are enough for an operator to
 /// grant and revoke all the nodes that it may list.
 const ALLOWANCE: u64 = 8192;
+/// A key that leaves may list itself so many more times, as a caller does that has it under two names.
+const SPARE_MENTIONS: usize = 1;
+/// So many of the shortest entries of an atomic batch take more room than a trim does.
+const ENTRIES_PER_TRIM: Seq = 64;
 
 /// Whom an entry's items count against.
 #[derive(Clone, Copy)]
@@ -52,6 +56,8 @@ pub(crate) struct Size {
     last_data: Seq,
     /// The data entries up to there, less the trims that they have paid for.
     trims_left: u64,
+    /// Whether it took atomic batches before any of its policy entries.
+    took_batches: bool,
 }
 
 impl Size {
@@ -115,6 +121,7 @@ impl Policy {
     pub(crate) fn count(&mut self, write: &Write, seq: Seq) {
         let (action, payer) = (&write.body.action, self.payer(write));
         let is_owners = guard(action).is_some_and(|change| is_owners_setting(self, change));
+        self.size.took_batches |= self.takes_batches();
         let (is_essential, size) = (is_essential(self, action, seq), &mut self.size);
         size.all_items += items(write);
         let items = if is_essential { 0 } else { items(write) };
@@ -211,6 +218,17 @@ impl Policy {
         self.keys.table.get(key).is_some_and(|record| record.can_lose(falls))
     }
 
+    /// Whether a key lists itself again and again as it leaves, which needs no rank. The policy would keep each copy, so
+    /// leaders do not admit that. The accept function takes it.
+    pub fn is_padded_leave(&self, write: &Write) -> bool {
+        let (Signers::Key(signer, _), Some(Change::Withdraw { keys, .. })) =
+            (&write.signers, guard(&write.body.action))
+        else {
+            return false;
+        };
+        keys.len() > SPARE_MENTIONS + 1 && self.rank_of(signer) == Rank::None
+    }
+
     /// Whether this is a revocation or a withdrawal that takes something from at least half of the keys that it lists.
     /// The grants in the log bound how many of these there can be.
     pub fn takes_rights_away(&self, action: &Action) -> bool {
@@ -238,6 +256,19 @@ impl Log {
         let run_items =
             if *run_end == next { run_items[usize::from(is_owners_setting(policy, change))] } else { 0 };
         run_items + named_items(action) <= FREE_ITEMS_IN_A_ROW || is_essential(policy, action, next)
+    }
+
+    /// Whether this trim is free, though the few entries that it drops may be from batches, and so may have cost less
+    /// than it does. A trim of all the data follows a write of its own, which has paid for it.
+    pub fn is_small_trim(&self, action: &Action) -> bool {
+        let (Some(&Change::Trim { floor }), Some(policy)) = (guard(action), self.policy()) else {
+            return false;
+        };
+        let next = self.size() + 1;
+        (policy.size.took_batches || policy.takes_batches())
+            && floor <= policy.size.last_data_before(next)
+            && floor < policy.floor() + ENTRIES_PER_TRIM
+            && is_essential(policy, action, next)
     }
 
     /// Whether the policy may grow by an accepted write, if its pool is `limit` items.

@@ -113,6 +113,15 @@ fn a_full_policy_still_lets_a_key_leave() {
 }
 
 #[test]
+fn only_a_key_with_a_rank_may_list_more_than_itself_twice() {
+    let mut room = staffed();
+    let writes = [(BOB, 2), (BOB, 3), (INVITER, 3)]
+        .map(|(signer, copies)| room.write(&[signer], withdraw(&[Writer], &vec![BOB; copies])));
+    assert_eq!(writes.each_ref().map(|write| room.policy().is_padded_leave(write)), [false, true, false]);
+    assert_eq!(room.offer(&writes[1]), Decision::Accept, "one that is committed stays valid");
+}
+
+#[test]
 fn no_key_below_an_admin_can_shut_older_clients_out() {
     let mut room = Room::new();
     room.must(&[OWNER], grant(Admin, &[ADMIN]));

@@ -12,6 +12,7 @@ use super::rates::{Numbered, Rates, Writer};
 use super::recall::Recalls;
 use super::renewals::Renewals;
 use super::tickets::{Standing, Traffic};
+use super::trims::SmallTrims;
 use crate::Now;
 use crate::messages::loans::{LoanAnswer, LoanRequest, Use};
 use crate::messages::notes::{Spent, TicketCursor};
@@ -48,6 +49,7 @@ struct App {
     is_unsaved: bool,
     /// Its key in [`Apps::versions`], or 0 if it has no ticket.
     version: u64,
+    small_trims: SmallTrims,
 }
 
 /// One app on one node, for its operator.
@@ -353,6 +355,12 @@ impl Apps {
                 }
             })?;
         }
+        if let Some(policy) = log.policy().filter(|_| log.is_small_trim(&write.body.action))
+            && let Some(app) = self.find(policy.creator())
+            && rule("core.small_trims_are_bounded")
+        {
+            app.small_trims.admit(&app.standing, roster, now)?;
+        }
         if let Some(charge) = charge {
             charges.pay(charge);
         }
@@ -408,7 +416,9 @@ impl Apps {
         {
             return Err(NotYet::NotEntitled);
         }
-        if !log.has_room_for(write, self.policy_items) {
+        if !log.has_room_for(write, self.policy_items)
+            || log.policy().is_some_and(|policy| policy.is_padded_leave(write))
+        {
             mark("core.policy_full");
             return Err(NotYet::OverQuota);
         }

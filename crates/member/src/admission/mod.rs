@@ -9,6 +9,7 @@ mod recall;
 mod renewals;
 mod tickets;
 mod traffic;
+mod trims;
 mod urgency;
 
 pub(crate) use crate::messages::notes::TicketCursor;

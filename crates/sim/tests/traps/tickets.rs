@@ -2,7 +2,9 @@
 
 use crate::admissions::{govern, opened};
 use crate::stage::*;
-use keelway_format::{Action, Change, FirstPolicy, NotYet, Prefix, Ticket, encode, wire::Request};
+use keelway_format::{
+    Action, Change, FirstPolicy, NotYet, Prefix, Role, Setting, Ticket, encode, wire::Request,
+};
 use keelway_protocol::{Command, Doubt, Draft, Outcome};
 use keelway_sim::{App, Detail, Failure, Plan, World, ms};
 
@@ -182,6 +184,47 @@ fn a_member_whose_entries_are_trimmed_while_it_is_away_counts_their_ids() {
         println!("A counts {on_a} bytes, and C {on_c}.");
         expect(on_a > 110 * 48, "named IDs count though their entries are trimmed")?;
         expect(on_c.abs_diff(on_a) < 48, "C counts as A does")
+    });
+}
+
+#[test]
+fn short_entries_of_batches_buy_few_small_trims_and_any_large_one() {
+    const FEW: &str = "the small trims are stopped";
+    needs("core.small_trims_are_bounded", FEW, || {
+        let (mut world, app) = small_app()?;
+        let (user, trim) = (world.user(&[A], false), |floor| Action::change(Change::Trim { floor }));
+        let offer = |world: &mut World, action: Action| {
+            let write = world.send(user, Draft::new(app.ns, &app.owner, action), ms(10_000));
+            world.await_outcome(write)
+        };
+        offer(&mut world, Action::change(Change::set([Setting::Batches(true)])))?;
+        expect(offer(&mut world, Action::batch([b""; 128]))? == Outcome::Saved(4), "the batch fits")?;
+        // Taking batches no longer does not make the entries any dearer.
+        offer(&mut world, Action::change(Change::set([Setting::Batches(false)])))?;
+        let mut floor = 2;
+        while floor < 50 && offer(&mut world, trim(floor))? != OVER_QUOTA {
+            floor += 1;
+        }
+        expect((10..40).contains(&floor), FEW)?;
+        expect(matches!(offer(&mut world, trim(120))?, Outcome::Saved(_)), "a large trim is taken")
+    });
+}
+
+#[test]
+fn a_reader_that_leaves_adds_no_long_list_to_the_policy() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        let (reader, user, roles) = (stage.new_key(), stage.via(A), vec![Role::Reader]);
+        let ns = stage.app.ns;
+        stage.change(Change::set([Setting::Withdrawals(true)]))?;
+        let granted = stage.change(Change::Grant { role: Role::Reader, keys: vec![reader.public()] })?;
+        for (copies, outcome) in [(1_000, OVER_QUOTA), (1, Outcome::Saved(granted + 1))] {
+            let leave =
+                Change::Withdraw { roles: roles.clone(), keys: vec![reader.public(); copies], copy_of: None };
+            let write = stage.send(user, Draft::new(ns, &reader, Action::change(leave)), ms(2_000));
+            expect(stage.await_outcome(write)? == outcome, "only the short list is taken")?;
+        }
+        stage.end()
     });
 }
 
