@@ -54,6 +54,23 @@ def test_the_usual_limit_on_open_files_does_not_limit_connections(network: Netwo
             assert kept.recv(12) == b"HTTP/1.1 200"
 
 
+def test_silent_connections_give_way_and_an_open_stream_does_not(network: Network) -> None:
+    network.cli("ns", "create", "room")
+    usual, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with ExitStack() as stack:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, (usual, most))
+        proxy = stack.enter_context(running(network))
+        lines = stack.enter_context(proxy.http.stream("GET", "/v1/ns/room/entries?follow=true")).iter_lines()
+        url = httpx.URL(proxy.url)
+        for number in range(4_500):
+            silent = stack.enter_context(socket.create_connection((url.host, url.port), timeout=60))
+            silent.sendall(b"GET /livez HTTP/1.1\r\nHost: pro" * (number % 2))
+        assert httpx.get(f"{proxy.url}/livez", trust_env=False, timeout=60).status_code == 200
+        assert proxy.fate("write", "room", body=b"a late bid") == 2
+        assert any("a late bid" in line for line in lines)
+
+
 def test_health_follows_the_nodes_and_metrics_count_calls(network: Network) -> None:
     network.cli("ns", "create", "room")
     with running(network) as proxy, httpx.Client(base_url=proxy.url, trust_env=False) as stranger:

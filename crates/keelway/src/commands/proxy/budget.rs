@@ -8,27 +8,20 @@ use crate::exit::Exit;
 use axum::body::Bytes;
 use keelway_client::Tuning;
 use keelway_node::places::{MOST_WAITING, Places, Size};
-use std::io;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::task::{Context, Poll};
-use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
-use tokio::time::Sleep;
 
 const REQUESTS: Size = Size { bytes: 80 << 20, spare_bytes: 16 << 20 };
 const ANSWER_BYTES: usize = 64 << 20;
-/// Further connections wait to be accepted.
-const CONNECTIONS: usize = 4096;
+/// While so many calls are open, a further one must be a write or a probe.
+pub const CALLS: usize = 4096;
 /// A call that may write counts for this much at least, so that such calls and their line leave connections for others.
-pub const LEAST_WRITE_BYTES: usize = REQUESTS.bytes / (CONNECTIONS - 2 * MOST_WAITING);
+pub const LEAST_WRITE_BYTES: usize = REQUESTS.bytes / (CALLS - 2 * MOST_WAITING);
 /// Exports, workers and reads of whole apps each keep a batch while their callers are away.
 const LARGE_READS: usize = 32;
-/// How long a caller may take nothing while others wait for room.
-const STALL: Duration = Duration::from_secs(2);
 
 /// Pages can turn out eight times as large as the client had reckoned, so it reads less far ahead than others do.
 pub fn tuning() -> Tuning {
@@ -54,7 +47,7 @@ impl Budget {
         self.answer_bytes.load(SeqCst)
     }
 
-    fn has_room(&self) -> bool {
+    pub fn has_room(&self) -> bool {
         self.answer_bytes() < ANSWER_BYTES
     }
 
@@ -102,90 +95,5 @@ impl Drop for Charged {
         if self.1.answer_bytes.fetch_sub(self.0.capacity(), SeqCst) >= ANSWER_BYTES {
             self.1.freed.notify_waiters();
         }
-    }
-}
-
-pub struct Listener {
-    socket: TcpListener,
-    budget: Arc<Budget>,
-    places: Arc<Semaphore>,
-}
-
-impl Listener {
-    pub fn new(socket: TcpListener, budget: Arc<Budget>) -> Self {
-        Self { socket, budget, places: Semaphore::new(CONNECTIONS).into() }
-    }
-}
-
-impl axum::serve::Listener for Listener {
-    type Io = Connection;
-    type Addr = std::net::SocketAddr;
-
-    async fn accept(&mut self) -> (Connection, Self::Addr) {
-        let place = self.places.clone().acquire_owned().await.expect("it is never closed");
-        let (socket, address) = axum::serve::Listener::accept(&mut self.socket).await;
-        // Or the end of a streamed answer would wait for the caller's delayed acknowledgement.
-        _ = socket.set_nodelay(true);
-        (Connection { socket, budget: self.budget.clone(), stall: None, _place: place }, address)
-    }
-
-    fn local_addr(&self) -> io::Result<Self::Addr> {
-        self.socket.local_addr()
-    }
-}
-
-pub struct Connection {
-    socket: TcpStream,
-    budget: Arc<Budget>,
-    /// It runs while the caller takes nothing.
-    stall: Option<Pin<Box<Sleep>>>,
-    _place: OwnedSemaphorePermit,
-}
-
-impl AsyncRead for Connection {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(cx, into)
-    }
-}
-
-impl AsyncWrite for Connection {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[io::IoSlice::new(bytes)])
-    }
-
-    /// Otherwise the server would copy answers into a buffer of its own, where nothing counts them.
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context,
-        parts: &[io::IoSlice],
-    ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, parts);
-        self.stall.take_if(|_| written.is_ready());
-        while written.is_pending()
-            && self
-                .stall
-                .get_or_insert_with(|| Box::pin(tokio::time::sleep(STALL)))
-                .as_mut()
-                .poll(cx)
-                .is_ready()
-        {
-            self.stall = None;
-            if !self.budget.has_room() {
-                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
-            }
-        }
-        written
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }

@@ -1,10 +1,11 @@
 //! What all the proxy's calls share: the token, the key that signs, the parameters and the form of answers.
 
-use super::{Proxy, budget::LEAST_WRITE_BYTES};
+use super::budget::{CALLS, LEAST_WRITE_BYTES};
+use super::{Proxy, connections::Caller};
 use crate::{context::Signer, exit::Exit, home::Label, report::Report, values};
 use anyhow::{Result, ensure};
 use axum::body::{Bytes, HttpBody};
-use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request, State};
+use axum::extract::{ConnectInfo, FromRequest, FromRequestParts, Path, Query, Request, State};
 use axum::http::{HeaderValue, StatusCode, Uri, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, middleware::Next};
@@ -24,14 +25,24 @@ const BODY_BYTES: usize = 8 << 20;
 const WRITE_PATHS: [&str; 2] = ["/v1/ns", "/v1/apps"];
 
 /// Lets in a call that has the token, once there is room for its body.
-pub async fn guard(State(proxy): State<Arc<Proxy>>, request: Request, next: Next) -> Response {
+pub async fn guard(
+    State(proxy): State<Arc<Proxy>>,
+    ConnectInfo(caller): ConnectInfo<Caller>,
+    request: Request,
+    next: Next,
+) -> Response {
     // The server hangs up on a body that was left unread. A caller that was not told would lose its next call.
     let last = |answer: Response| ([(header::CONNECTION, "close")], answer).into_response();
-    admit(&proxy, request, next).await.unwrap_or_else(|early| last(*early))
+    admit(&proxy, caller, request, next).await.unwrap_or_else(|early| last(*early))
 }
 
 /// The error is an answer that came before the body's end.
-async fn admit(proxy: &Proxy, request: Request, next: Next) -> Result<Response, Box<Response>> {
+async fn admit(
+    proxy: &Proxy,
+    caller: Caller,
+    request: Request,
+    next: Next,
+) -> Result<Response, Box<Response>> {
     let given =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
     if !given.is_some_and(|(scheme, token)| {
@@ -44,6 +55,10 @@ async fn admit(proxy: &Proxy, request: Request, next: Next) -> Result<Response, 
     let ((mut parts, body), patience) = (request.into_parts(), proxy.context.global.timeout);
     let may_write =
         !parts.method.is_safe() && WRITE_PATHS.iter().any(|path| parts.uri.path().starts_with(path));
+    let Some(call) = caller.open_call(parts.method.is_safe()) else {
+        let full = format!("the proxy has {CALLS} calls open: end some streams, or run another proxy");
+        return Err(Failure(Exit::Unknown.because(full)).into_response().into());
+    };
     let most = body.size_hint().upper().map_or(BODY_BYTES, |bytes| BODY_BYTES.min(bytes as usize));
     let weight = |bytes: usize| if may_write { bytes.max(LEAST_WRITE_BYTES) } else { bytes };
     let unsent =
@@ -69,8 +84,8 @@ async fn admit(proxy: &Proxy, request: Request, next: Next) -> Result<Response, 
     parts.extensions.insert(displaced);
     let _writing = if may_write { Some(proxy.writing.read().await) } else { None };
     let answer = keelway_node::contain(next.run(Request::from_parts(parts, body.into()))).await;
-    Ok(answer
-        .unwrap_or_else(|| Failure(anyhow::anyhow!("the proxy failed: its log says why")).into_response()))
+    let failed = || Failure(anyhow::anyhow!("the proxy failed: its log says why")).into_response();
+    Ok(call.answer(answer.unwrap_or_else(failed)))
 }
 
 /// None if the body is longer than `most`. It is copied as it comes, since a chunk keeps a whole buffer of the connection's.

@@ -7,6 +7,7 @@
 mod apps;
 mod budget;
 mod call;
+mod connections;
 mod health;
 mod namespaces;
 mod proofs;
@@ -158,7 +159,7 @@ impl Args {
             "Signing as {}. Try: curl -H 'Authorization: Bearer TOKEN' -d hello {url}/v1/ns/NAME/entries",
             proxy.signer.name
         ));
-        let listener = budget::Listener::new(listener, proxy.budget.clone());
+        let listener = connections::Listener::new(listener, proxy.budget.clone());
         let routes = routes
             .route("/openapi.json", routing::get(Json(document)))
             .route("/metrics", routing::get(health::metrics))
@@ -171,7 +172,8 @@ impl Args {
             .layer(middleware::from_fn_with_state(proxy.clone(), health::count))
             .route("/livez", routing::get(health::live))
             .route("/readyz", routing::get(health::ready))
-            .with_state(proxy.clone());
+            .with_state(proxy.clone())
+            .into_make_service_with_connect_info::<connections::Caller>();
         // A call of several writes can take many time-outs. Only a caller that has stalled is cut off.
         let overdue = async {
             stop.cancelled().await;
