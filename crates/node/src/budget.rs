@@ -6,8 +6,10 @@
 //! `journal/readers-memory.md` has the reasons.
 
 use crate::places::{Place, Places, Size};
+use crate::standing::Standing;
 use bytes::Bytes;
 use foldhash::HashMap;
+use keelway_format::limits::PAGE_BYTES;
 use parking_lot::Mutex;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -58,6 +60,7 @@ pub struct Budget {
     /// What the modest addresses hold.
     modest_bytes: AtomicIsize,
     posts: Posts,
+    pub standing: Standing,
     /// What each address holds.
     addresses: Mutex<HashMap<IpAddr, Weak<AtomicUsize>>>,
     opened: AtomicU64,
@@ -241,8 +244,7 @@ impl Budget {
         let mut excess = self.staying_bytes().saturating_sub(level);
         while let Some((_, bytes, account)) = burdens.pop_if(|_| excess > 0) {
             excess = excess.saturating_sub(bytes);
-            account.change(|held| held.is_dropped = true);
-            account.dropped.cancel();
+            account.drop_client();
         }
     }
 }
@@ -255,6 +257,17 @@ impl Account {
     /// Another account of the same client, which is dropped apart from this one.
     pub fn beside(&self) -> Arc<Self> {
         self.budget.open(self.address_bytes.clone())
+    }
+
+    /// It is the same for all the connections from one address, while any of them is open.
+    pub fn address(&self) -> usize {
+        Arc::as_ptr(&self.address_bytes).addr()
+    }
+
+    /// Has its connection end, and free all that it holds.
+    pub fn drop_client(&self) {
+        self.change(|held| held.is_dropped = true);
+        self.dropped.cancel();
     }
 
     pub fn note_forgery(&self) {
@@ -277,7 +290,7 @@ impl Account {
 
     /// A place for the posted write that is all this account holds. Each address's posts of one `kind` are a flow.
     pub async fn post(self: &Arc<Self>, kind: impl std::hash::Hash) -> Option<Posted> {
-        let (bytes, flow) = (self.held.lock().bytes(), (kind, Arc::as_ptr(&self.address_bytes).addr()));
+        let (bytes, flow) = (self.held.lock().bytes(), (kind, self.address()));
         let place = match bytes > LEAST_SHARE_BYTES {
             true => {
                 Some(self.dropped.run_until_cancelled(self.budget.posts.0.take(flow, bytes, SLOW)).await??)
@@ -322,6 +335,11 @@ impl Account {
         fits
     }
 
+    /// Whether it may keep pages that it cannot use yet. It may not if they could take the room of the page that it lacks.
+    pub fn may_keep(&self, bytes: usize) -> bool {
+        self.budget.bytes() + bytes + PAGE_BYTES <= SPARE_BYTES
+    }
+
     /// The size of page of which a client can hold several at once, even while room is short.
     pub fn small_page_bytes(&self) -> usize {
         (self.budget.share() / 4).max(LEAST_SHARE_BYTES / 2)
@@ -331,14 +349,15 @@ impl Account {
         self.hold_shared(bytes, 0)
     }
 
-    /// Waits in line for room to work on pages that are held.
+    /// Waits in line for room to work on pages that are held. It must be polled until it ends or is dropped.
     pub async fn hold_in_turn(self: &Arc<Self>, bytes: usize) -> Hold {
         if self.is_modest(bytes, 2 * KEPT_FOR_MODEST_BYTES) {
             return self.hold(bytes);
         }
         let (_waiting, budget) = (self.wait(), &self.budget);
         let _turn = budget.line.lock().await;
-        while budget.bytes() + bytes > WORK_BYTES {
+        // The largest work must not wait for more room than is kept for work.
+        while budget.bytes() + bytes.min(WORK_BYTES - SHARES_BYTES) > WORK_BYTES {
             budget.shortage.notify_waiters();
             budget.freed.notified().await;
         }
@@ -549,6 +568,14 @@ mod tests {
             holds.iter().for_each(|hold| hold.account.note_moved(PROGRESS_BYTES));
         }
         assert!(newcomer.may_take(PAGE) && dropped(&holds).is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn early_pages_never_take_the_room_of_the_pages_before_them() {
+        let budget = Arc::<Budget>::default();
+        let accounts = std::iter::repeat_with(|| budget.open_account());
+        let early = Vec::from_iter(accounts.take_while(|one| one.may_keep(PAGE)).map(|one| one.hold(PAGE)));
+        assert!(early.len() > 100 && early.iter().all(|hold| hold.account.may_take(PAGE)));
     }
 
     #[tokio::test(start_paused = true)]

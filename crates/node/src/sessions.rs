@@ -41,6 +41,8 @@ struct Outlet {
     account: Arc<Account>,
     /// The mean size of an entry in the last range that came for it.
     entry_bytes: AtomicUsize,
+    /// What an entry counts for at least.
+    least_entry_bytes: AtomicUsize,
     /// The last write that came in a long message, while it has no answer. Its writer may send no more until then.
     owed: Mutex<Option<(Tag, Waiting)>>,
     /// Whether its client was steered here, and has not been asked to leave for want of memory.
@@ -120,6 +122,7 @@ impl Outlet {
             outbox: Arc::default(),
             account,
             entry_bytes: GUESSED_ENTRY_BYTES.into(),
+            least_entry_bytes: 1.into(),
             owed: Mutex::default(),
             is_visitor: false.into(),
         }
@@ -152,7 +155,9 @@ impl Outlet {
 
     /// How many entries of a range there is room for, if for any. A page that came too large would be read in vain.
     fn room_for_entries(&self, wanted: u32) -> Option<u32> {
-        let entry_bytes = self.entry_bytes.load(Relaxed);
+        let least = self.least_entry_bytes.load(Relaxed);
+        let (entry_bytes, wanted) =
+            (self.entry_bytes.load(Relaxed).max(least), wanted.min((PAGE_BYTES / least) as u32));
         let few = (self.account.small_page_bytes() / entry_bytes).clamp(1, wanted as usize) as u32;
         let fits = |count: &u32| self.has_room(entry_bytes.saturating_mul(*count as usize).min(PAGE_BYTES));
         [wanted, few].into_iter().find(fits)
@@ -254,6 +259,11 @@ impl OpenSession {
         driver.inbox.push(Input::Request(Session(number), Request::Ping));
         driver.drive();
         Self { driver, number, outlet, literacy: Literacy::default() }
+    }
+
+    /// Has ranges shortened as if no entry were shorter than this, for a client that makes more of each.
+    pub fn count_entries_as(&self, least_bytes: usize) {
+        self.outlet.least_entry_bytes.store(least_bytes, Relaxed);
     }
 
     /// Feeds the core the requests in one message, waiting while it is behind. `incoming` pays for the message.

@@ -5,6 +5,7 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use keelway_format::{Action, Change, Grants, NsId, Role, SecretKey, Signature, Signers, Token, encode};
 use keelway_format::{Setting, Time};
 use serde_json::{Value, json};
+use std::io::{BufRead, BufReader};
 
 fn numbers(answer: &Value) -> Vec<u64> {
     answer["entries"].as_array().unwrap().iter().map(|entry| entry["seq"].as_u64().unwrap()).collect()
@@ -223,4 +224,18 @@ fn a_write_whose_predecessor_is_not_saved_is_told_so() {
         (409, &json!("not_yet"), &json!("predecessor_missing"))
     );
     assert_eq!([&first, &second].map(|write| net.post(0, write).0), [200; 2]);
+}
+
+#[test]
+fn a_stream_of_several_takes_its_tokens_as_a_bearers_and_names_every_start_at_once() {
+    let net = Net::start(3);
+    let lots = Vec::from_iter((0..20).map(|at| net.create(&format!("lot {at}"), at > 0)));
+    let token = Token::sign(&net.owner, lots[0], now().plus_ms(600_000));
+    let names = Vec::from_iter(lots.iter().map(NsId::to_string)).join(",");
+    let call = agent().get(net.url(0, &format!("/v1/events?ns={names}&from=next&timeout=60s")));
+    let answer = call.header("authorization", format!("Bearer {token}{}", ",".repeat(19))).call().unwrap();
+    net.save(1, lots[0], Action::data("a private bid"));
+    let mut lines = BufReader::new(answer.into_body().into_reader()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().unwrap(), format!("id: {}", ["1"; 20].join(",")));
+    assert!(lines.find(|line| line.starts_with("data: ")).unwrap().contains("a private bid"));
 }

@@ -2,6 +2,7 @@
 
 use super::extract::{Namespace, Params, Span, access, wants_events};
 use super::feed::{EventId, Feed, Form};
+use super::steps::Steps;
 use super::{Api, Problem};
 use crate::budget::Account;
 use axum::body::Body;
@@ -67,7 +68,7 @@ pub async fn get(
         // A browser gives up for good on any other status, and shows the page no body.
         let (to, form, is_seen) = (read.to, Form::events(&read), last_event_id(&headers).is_some());
         let feed = open(&api, account, read.follow(), form, u64::MAX, is_seen).await;
-        return feed.map(|feed| events(feed, to)).or_else(|error| match from {
+        return feed.map(|feed| events(&api, feed, to)).or_else(|error| match from {
             Start::After(place) => Ok(event_stream(Body::from(as_problem_event(
                 error,
                 Some(EventId(place.seq, place.era, place.lineage)),
@@ -196,7 +197,7 @@ async fn range(mut feed: Feed, patience: Duration, wait: Duration) -> Result<Res
     Ok((headers, Body::from_stream(stream::iter(parts).map(Ok::<_, Infallible>))).into_response())
 }
 
-fn events(feed: Feed, to: Option<Seq>) -> Response {
+fn events(api: &Api, feed: Feed, to: Option<Seq>) -> Response {
     if to.is_some_and(|to| to <= feed.before.0) {
         // The one answer that stops a browser from reconnecting.
         return StatusCode::NO_CONTENT.into_response();
@@ -211,14 +212,16 @@ fn events(feed: Feed, to: Option<Seq>) -> Response {
             Err(error) => Some((as_problem_event(error, feed.place()).into(), None)),
         }
     });
-    event_stream(kept_alive(opening, chunks))
+    event_stream(kept_alive(api, opening, chunks))
 }
 
-pub fn kept_alive(opening: String, chunks: impl futures::Stream<Item = Bytes> + Send + 'static) -> Body {
-    let kept_alive = stream::unfold(Box::pin(chunks), async |mut chunks| {
-        let chunk = timeout(KEEP_ALIVE, chunks.next()).await.unwrap_or_else(|_| Some(":\n\n".into()));
-        chunk.map(|chunk| (chunk, chunks))
-    });
+pub fn kept_alive(
+    api: &Api,
+    opening: String,
+    chunks: impl futures::Stream<Item = Bytes> + Send + 'static,
+) -> Body {
+    let kept_alive =
+        Steps::of(api).with_silences(chunks, KEEP_ALIVE).map(|chunk| chunk.unwrap_or_else(|| ":\n\n".into()));
     let chunks = stream::iter([opening.into()]).chain(kept_alive);
     Body::from_stream(chunks.map(Ok::<_, Infallible>))
 }

@@ -3,25 +3,31 @@
 //! A browser tells only the last event's ID, so each ID lists the place in every namespace.
 
 use super::entries::{RETRY_OUTAGE, RETRY_REFUSAL, event_stream, first_entry, kept_alive, last_event_id};
-use super::extract::{Params, Span, access};
+use super::extract::{Params, Span, access, bearer};
 use super::feed::{EventId, Feed, Form};
+use super::steps::Steps;
 use super::{Api, Problem};
 use crate::budget::Account;
+use crate::standing::Stand;
+use axum::body::Body;
 use axum::extract::{Extension, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::stream::{self, BoxStream, SelectAll, StreamExt};
 use keelway_format::NsId;
-use keelway_protocol::{Read, ReadError};
+use keelway_protocol::{Doubt, Read, ReadError, Start};
 use serde::Deserialize;
 use std::collections::BTreeSet;
 use std::fmt::Write;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 const MOST_NAMESPACES: usize = 100;
 /// Each event repeats every place, so a page's events are made a few at a time.
 const CHUNK_BYTES: usize = 32 << 10;
+/// What each namespace takes while it is idle. The first is part of what any connection takes.
+const NAMESPACE_BYTES: usize = 22 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,7 +73,7 @@ pub async fn get(
     let all: Vec<NsId> = (following.ns.split(',').map(str::parse).collect::<Result<_, _>>().ok())
         .filter(|all: &Vec<_>| all.len() <= MOST_NAMESPACES && BTreeSet::from_iter(all).len() == all.len())
         .ok_or_else(|| Problem::bad_request("ns is up to 100 different IDs, with commas between them"))?;
-    let tokens = one_each(following.token.as_deref(), all.len(), "token")?;
+    let tokens = one_each(following.token.as_deref().or_else(|| bearer(&headers)), all.len(), "token")?;
     let last_id = last_event_id(&headers).map(|id| id.to_str().unwrap_or("?"));
     let places = one_each(last_id, all.len(), "Last-Event-ID")?;
     let (from, since) = first_entry(following.from.as_deref())?;
@@ -78,6 +84,7 @@ pub async fn get(
         in_hand: Default::default(),
         is_over: false,
     };
+    let mut reads = Vec::new();
     for (at, ns) in all.into_iter().enumerate() {
         let unreadable = || Problem::bad_request("Last-Event-ID is as an event of this stream gave it");
         let place = places[at].map(|text| EventId::parse(text).ok_or_else(unreadable)).transpose()?;
@@ -85,13 +92,20 @@ pub async fn get(
             (place.map_or(from, |place| place.start(ns)), access(tokens[at], &HeaderMap::new())?);
         let read = Read { access, from, since, latest, timeout, ..Read::new(ns).follow() };
         merged.namespaces.push((ns, place, Health::Running));
-        merged.news.push(news(api.clone(), account.clone(), read).map(move |news| (at, news)).boxed());
+        reads.push(read);
     }
-    let chunks = stream::unfold((merged, account), async |(mut merged, account)| {
+    let Some(stand) = Stand::take(&account, (reads.len() - 1) * NAMESPACE_BYTES) else {
+        // A browser gives up for good on any other status.
+        let busy = merged.problem_event(ReadError::Timeout(Doubt::Busy).into(), RETRY_OUTAGE);
+        return Ok(event_stream(Body::from(busy)));
+    };
+    merged.open(&api, &account, reads).await;
+    let opening = merged.id_line() + "\n";
+    let chunks = stream::unfold((merged, account, stand), async |(mut merged, account, stand)| {
         let chunk = account.track(merged.next().await?.into_bytes().into_boxed_slice().into());
-        Some((chunk, (merged, account)))
+        Some((chunk, (merged, account, stand)))
     });
-    Ok(event_stream(kept_alive(":\n\n".into(), chunks)))
+    Ok(event_stream(kept_alive(&api, opening, chunks)))
 }
 
 /// A list with an item for each namespace, which may be empty.
@@ -142,6 +156,22 @@ fn news(api: Arc<Api>, account: Arc<Account>, read: Read) -> impl futures::Strea
 }
 
 impl Merged {
+    /// Returns once each start that depends on the log's state is a place, or has failed. So whatever the caller writes
+    /// after its answer has begun comes later than those places.
+    async fn open(&mut self, api: &Arc<Api>, account: &Arc<Account>, reads: Vec<Read>) {
+        let open = |read: Read| {
+            let is_fixed = matches!(read.from, Start::At(_) | Start::After(_));
+            let mut news = Steps::of(api).whole(news(api.clone(), account.clone(), read)).boxed();
+            async move { (if is_fixed { None } else { news.next().await }, news) }
+        };
+        for (at, (mut first, rest)) in join_all(reads.into_iter().map(open)).await.into_iter().enumerate() {
+            if let Some(News::Started(place)) = first.take_if(|first| matches!(first, News::Started(_))) {
+                self.namespaces[at].1 = place;
+            }
+            self.news.push(stream::iter(first).chain(rest).map(move |news| (at, news)).boxed());
+        }
+    }
+
     /// The stream ends once no namespace runs, so that a browser can turn to another node.
     async fn next(&mut self) -> Option<String> {
         let mut text = String::new();
@@ -181,7 +211,10 @@ impl Merged {
         let any = |health| self.namespaces.iter().any(|(.., is)| *is == health);
         let retry = if any(Health::Running) || any(Health::Down) { RETRY_OUTAGE } else { RETRY_REFUSAL };
         self.is_over = !any(Health::Running);
-        let Problem { body, .. } = Problem::from(error).with("ns", self.namespaces[at].0.to_string());
+        self.problem_event(Problem::from(error).with("ns", self.namespaces[at].0.to_string()), retry)
+    }
+
+    fn problem_event(&self, Problem { body, .. }: Problem, retry: Duration) -> String {
         format!("retry: {}\n{}event: problem\ndata: {body}\n\n", retry.as_millis(), self.id_line())
     }
 

@@ -3,12 +3,14 @@
 //! It has a session of its own, so no request sees another's pages or uses up another's limits. It
 //! runs only while it is asked for an event, so a slow HTTP reader is simply a slow session. It opens
 //! no page before the node's budget has room for all that can be made of it.
+//!
+//! It waits in lines that all callers share. So whoever has asked it for an event must poll it until that comes, or drop it.
 
 use super::Api;
 use crate::budget::{Account, Hold};
 use crate::driver::Driver;
-use crate::sessions::OpenSession;
-use keelway_format::{Decline, NotYet, NsId, Refusal, wire::Reply};
+use crate::sessions::{OpenSession, Queued};
+use keelway_format::{Decline, Entry, NotYet, NsId, Refusal, wire::Reply};
 use keelway_protocol::{
     Access, Answer, Client, Command, Config, Conn, Doubt, Event, Id, Input, Now, Outcome, Output, Question,
     ReadError, Tuning, Written,
@@ -24,6 +26,10 @@ const ONLY_COMMAND: Id = Id(1);
 const READ_AHEAD_BYTES: usize = 4 << 20;
 /// A page's entries and their JSON take at most this many times its size. JSON can turn one byte into six.
 const WORK_PER_BYTE: usize = 10;
+/// Each entry takes this much more, however short it is on the wire.
+const WORK_PER_ENTRY: usize = 1 << 10;
+/// About the JSON of an entry with no payload.
+const LEAST_JSON_BYTES: usize = 192;
 /// A session within the process cannot be lost in silence, and there is no other node to turn to.
 const SELDOM: Duration = Duration::from_secs(3600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -44,6 +50,8 @@ pub struct Local {
     room: Option<Hold>,
     /// The size of those that have come ahead of their turn.
     early_bytes: usize,
+    /// The least that the entries of any of those pages weigh on average.
+    least_entry_bytes: usize,
 }
 
 impl Local {
@@ -73,6 +81,7 @@ impl Local {
             account,
             room: None,
             early_bytes: 0,
+            least_entry_bytes: usize::MAX,
         };
         local.command(command);
         local
@@ -116,8 +125,28 @@ impl Local {
     /// Gives back the room of the pages that have been handed on. Those that came early are kept only if there is room.
     pub fn settle(&mut self) {
         self.room = None;
-        self.early_bytes = self.client.shed_early_pages(ONLY_COMMAND, |bytes| self.account.may_take(bytes));
-        self.room = Some(self.account.hold(self.early_bytes));
+        let opened = |bytes: usize| bytes + bytes / self.least_entry_bytes * size_of::<Entry>();
+        self.early_bytes =
+            self.client.shed_early_pages(ONLY_COMMAND, |bytes| self.account.may_keep(opened(bytes)));
+        self.room = Some(self.account.hold(opened(self.early_bytes)));
+        if self.early_bytes == 0 {
+            self.least_entry_bytes = usize::MAX;
+        }
+    }
+
+    /// The room that it takes to open these replies, and the pages that have come early.
+    fn work_for(&mut self, replies: &[(Queued, usize)]) -> usize {
+        let (mut bytes, mut entries) = (self.early_bytes, self.early_bytes / self.least_entry_bytes);
+        for (queued, len) in replies {
+            bytes += len;
+            if let Reply::Page { page, .. } | Reply::Live(page) = &queued.reply
+                && let count @ 1.. = page.entries() as usize
+            {
+                entries += count;
+                self.least_entry_bytes = self.least_entry_bytes.min(page.payload_bytes() / count);
+            }
+        }
+        WORK_PER_BYTE * bytes + WORK_PER_ENTRY * entries
     }
 
     /// The next event that takes no further reply.
@@ -132,7 +161,9 @@ impl Local {
                 Output::Event(event) => return Some(event),
                 Output::Connect(conn, _) => {
                     let open = if self.is_admin { OpenSession::own } else { OpenSession::new };
-                    self.session = Some((conn, open(self.driver.clone(), self.account.clone())));
+                    let session = open(self.driver.clone(), self.account.clone());
+                    session.count_entries_as(LEAST_JSON_BYTES);
+                    self.session = Some((conn, session));
                 }
                 Output::Close(_) => self.session = None,
                 Output::Send(_, request) => {
@@ -160,11 +191,11 @@ impl Local {
             (_, why) = session.ended() => return self.handle(Input::Closed(conn, why.into())),
             () = tokio::time::sleep(pause) => return,
         };
-        let bytes = self.early_bytes + replies.iter().map(|(_, len)| len).sum::<usize>();
-        self.room = Some(if bytes <= self.account.budget().share() {
-            self.account.hold(WORK_PER_BYTE * bytes)
+        let work = self.work_for(&replies);
+        self.room = Some(if work <= WORK_PER_BYTE * self.account.budget().share() {
+            self.account.hold(work)
         } else {
-            self.account.hold_in_turn(WORK_PER_BYTE * bytes).await
+            self.account.hold_in_turn(work).await
         });
         replies.into_iter().for_each(|(queued, _)| self.handle(Input::Reply(conn, queued.reply)));
     }

@@ -20,6 +20,7 @@ mod replays;
 mod rights;
 mod server;
 mod socket;
+mod steps;
 mod throttled;
 mod usage;
 mod writes;
