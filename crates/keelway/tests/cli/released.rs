@@ -54,7 +54,7 @@ fn the_batches_withdrawals_app_and_archive_of_0_6_0_go_on() {
         assert_eq!(shell.ok(read), shell.ok("cat entries.json"));
     }
     shell.ok("keelway verify backup.kwb && keelway app sync house");
-    shell.fails(4, "keelway write lot withdrawn --key alice --timeout 1s", "");
+    shell.fails(5, "keelway write lot withdrawn --key alice", "not a writer");
     shell.ok("seq 10 | keelway write lot --batch --id ten --key bob; keelway write lot more --key bob");
     shell.ok("keelway archive lot --to archive && keelway ns trim lot --below 1000");
     assert_eq!(shell.data("keelway read lot --archive archive").len(), 2011);
