@@ -49,6 +49,7 @@ pub struct Host {
     pub link: Link,
     pub upkeep: Upkeep,
     pub apps: Apps,
+    pub unjudged: crate::unread::Unjudged,
     pub counters: Counters,
     pub leader_changes: LeaderChanges,
     pub hottest: Hottest,
@@ -95,7 +96,13 @@ impl Host {
 
     /// Keeps a ticket if it is news, and an operator's. Returns false if checking it was work wasted.
     pub fn show_ticket(&mut self, ticket: Ticket) -> bool {
-        !(self.apps.is_news(&ticket) && self.may_count(&ticket)) || self.apps.offer(ticket, &mut self.storage)
+        if !self.apps.is_news(&ticket) {
+            return true;
+        } else if !self.may_count(&ticket) {
+            self.judge_later(ticket);
+            return true;
+        }
+        self.apps.offer(ticket, &mut self.storage)
     }
 
     /// Whether a ticket is worth a check of its signature.

@@ -36,6 +36,7 @@ pub mod status;
 pub mod steering;
 pub mod storage;
 mod tuning;
+pub mod unread;
 pub mod upkeep;
 pub mod versions;
 

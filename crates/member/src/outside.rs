@@ -11,6 +11,8 @@ pub struct View {
     pub roster: Arc<Roster>,
     /// By that copy, or by the founding if that is later.
     pub version: keelway_roster::version::Version,
+    /// Whether the copy has yet to catch up since the node started. See [`crate::unread`].
+    pub may_lag: bool,
     /// Whether the node has done what it can to hear of a decree since it started.
     pub may_sign: bool,
     /// Whether the operator has vouched for this disk.

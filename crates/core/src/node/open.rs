@@ -88,6 +88,7 @@ impl Node {
             view: View {
                 roster: folded.roster.clone(),
                 version: folded.version(&directory),
+                may_lag: true,
                 may_sign: false,
                 vouched,
                 draining: false,
@@ -104,6 +105,7 @@ impl Node {
             link: Default::default(),
             upkeep,
             apps,
+            unjudged: Default::default(),
             counters: Counters::default(),
             leader_changes: Default::default(),
             hottest: Default::default(),

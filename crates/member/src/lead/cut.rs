@@ -17,7 +17,7 @@ use crate::messages::peer::MemberMessage;
 use crate::reads::arrears;
 use crate::replica::Replica;
 use crate::spaces::{Tip, WARM_WRITES};
-use crate::versions;
+use crate::{unread, versions};
 use keelway_flow::{Stage, Waits};
 use keelway_format::wire::Query;
 use keelway_format::{
@@ -47,6 +47,8 @@ const TIME_IN_DOUBT: Decline = Decline::Busy { retry_ms: 250 };
 struct Draft {
     index: Index,
     version: Version,
+    /// [`crate::View::may_lag`].
+    may_lag: bool,
     stamp: Stamp,
     header: Header,
     writes: Writes,
@@ -128,7 +130,7 @@ impl Draft {
     }
 
     fn decline(&mut self, ask: &Ask, why: Decline) {
-        self.answers.push(ask.asker, ask.tag, Answer::Declined(why));
+        self.answers.push(ask.asker, ask.tag, Answer::Declined(unread::put_off(why, self.may_lag)));
     }
 }
 
@@ -141,6 +143,7 @@ impl Lead {
         let mut draft = Draft {
             index: replica.raft.last_index() + 1,
             version: host.version(),
+            may_lag: host.view.may_lag,
             stamp,
             ..Draft::default()
         };

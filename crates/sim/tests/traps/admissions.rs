@@ -235,3 +235,24 @@ fn restart_a(world: &mut World) -> Verdict {
     world.make_leader(root(), A)?;
     world.run_for(ms(10_000))
 }
+
+#[test]
+fn a_node_on_a_new_disk_judges_a_ticket_only_once_it_has_read_the_roster() {
+    const COUNTS: &str = "a later operator's ticket counts";
+    needs("core.verdicts_wait_for_the_roster", COUNTS, || {
+        let mut world = opened()?;
+        let (steward, operator) = (world.roster.owner.clone(), world.new_key());
+        govern(&mut world, &steward, admission(operator.public()))?;
+        world.wipe(D);
+        world.start(D);
+        let (app, user) = (world.app_under(root()), world.user(&[D], false));
+        let draft = Ticket::draft(app.owner.public(), world.time(), world.time().plus_ms(600_000));
+        world.request(
+            D,
+            keelway_format::wire::Request::Ticket(Box::new(draft.signed(&operator, world.network()))),
+        );
+        let creation = world.send(user, Draft::new(app.ns, &app.owner, app.creation()), ms(20_000));
+        expect(world.await_outcome(creation)? == Outcome::Saved(1), COUNTS)?;
+        world.judge(&[app]).map(drop)
+    });
+}

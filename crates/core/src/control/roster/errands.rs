@@ -84,6 +84,7 @@ impl Errands {
 
     /// Takes the gateway's replies, and returns what to feed the node.
     pub fn poll(&mut self, host: &mut Host) -> Vec<Input> {
+        host.review_lag();
         let (mut inputs, era) = (Vec::new(), host.era_of(host.directory.network()));
         if std::mem::replace(&mut self.era, era) < era && rule("core.decrees_end_the_rosters_back_off") {
             (self.failures, self.due) = (0, self.due.min(host.now.elapsed));
@@ -146,6 +147,7 @@ impl Errands {
             false => self.due.min(retry_at),
         };
         host.control.folded.readings.has_news = true;
+        host.review_lag();
         vec![Input::Closed(errand.session)]
     }
 

@@ -51,6 +51,7 @@ impl Folded {
     /// Takes a neighbour's word for its own copy.
     pub fn compare(&mut self, neighbour: PublicKey, size: Seq, root: Option<Hash>) {
         self.hear_of(size);
+        self.lag.heard = self.lag.heard.max(Some(size));
         let differs = root.zip(self.root()).is_some_and(|(theirs, ours)| theirs != ours);
         self.history.is_doubted |= match size.cmp(&self.read_size()) {
             Ordering::Less => self.history.shorter.insert(neighbour, size) != Some(size),
@@ -63,6 +64,11 @@ impl Folded {
         if version > self.history.heard_version.max(self.roster.version()) {
             (self.history.heard_version, self.history.is_doubted) = (version, true);
         }
+    }
+
+    /// Whether a neighbour has named a version that the copy lacks.
+    pub(super) fn has_heard_of_a_raise(&self) -> bool {
+        self.history.heard_version > self.roster.version()
     }
 
     /// Call this after a whole read. A release before 0.6.0 does not stop at a raise, so its copy may have skipped that
@@ -125,7 +131,7 @@ impl Host {
             .chain(lost.turnover.entries.into_keys().map(Row::Turnover));
         rows.for_each(|row| self.storage.delete(row));
         (self.control.folded.history, self.control.folded.newcomers) = (lost.history, lost.newcomers);
-        self.control.folded.readings = lost.readings;
+        (self.control.folded.readings, self.control.folded.lag) = (lost.readings, lost.lag);
         self.fold_roster(&entries);
         for (node, listing) in std::sync::Arc::unwrap_or_clone(lost.roster).nodes {
             if self

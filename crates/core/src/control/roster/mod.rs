@@ -9,6 +9,7 @@
 
 mod errands;
 mod history;
+mod lag;
 mod newcomers;
 mod posted;
 pub(crate) mod readings;
@@ -42,6 +43,7 @@ pub(crate) struct Folded {
     /// While `roster` is as 0.3.0 or earlier folded it, the fold from entry 1 that will take its place.
     refold: Option<Box<Roster>>,
     history: History,
+    lag: lag::Lag,
     admission_rows: BTreeSet<[u8; 8]>,
     posted: BTreeMap<Prefix, posted::Posted>,
     /// The roster's size by other nodes' word, and by what this node has applied as one of its members.
@@ -63,6 +65,7 @@ impl Folded {
             roster: Roster::founded(genesis).into(),
             refold: None,
             history: History::default(),
+            lag: Default::default(),
             admission_rows: BTreeSet::new(),
             rumoured_size: 0,
             held_size,

@@ -73,6 +73,10 @@ impl Readings {
         self.ended >= read.0
     }
 
+    pub(super) fn has_any_ended(&self) -> bool {
+        self.ended > 0
+    }
+
     /// Nobody waits for a read any more.
     pub fn withdraw(&mut self) {
         self.wanted = 0;
