@@ -31,7 +31,7 @@ An entry in the committee's log could make them forget together, but it would ne
 - A new backup proved by those IDs that it continues an old one. Once they are gone, it needs the same era, and the old one's last ID if that remains.
 - A write that never landed is `Forgotten` too, and not `Expired`, if its deadline lies among the forgotten ones. `keelway fate` then searches what is left of the log.
 - A client whose clock is over an hour behind signs such deadlines, and used to learn the time from the refusal. Rust now asks for a certified time first, as TypeScript did already. A Rust or Python client of an earlier release cannot write if its clock is behind by more than both an hour and what the log keeps.
-- What earlier releases counted for trimmed entries stays counted.
+- What earlier releases counted for trimmed entries stayed counted, until 0.7.0 [counted afresh](bugs/upgraded-ticket-still-counts-trimmed.md).
 
 ## Wrong guesses
 

@@ -20,7 +20,7 @@ pub mod version;
 pub use admissions::Admissions;
 pub use fit::{Unfit, is_within};
 pub use fold::{Folded, Ignored, Listing, Roster};
-pub use record::{DATED_AHEAD_MS, Lasting, Record, Standing, admission, dismissal, succession};
+pub use record::{DATED_AHEAD_MS, Lasting, Record, Standing, admission, succession};
 pub use recoveries::Recoveries;
 pub use site::Site;
 pub use successions::Successions;

@@ -155,11 +155,6 @@ pub fn admission(operator: PublicKey) -> Change {
     Change::Grant { role: Role::Inviter, keys: vec![operator] }
 }
 
-/// What the stewards sign to remove an operator that has had one key. [`crate::Roster::dismissal`] serves for any.
-pub fn dismissal(operator: PublicKey) -> Change {
-    Change::Revoke { keys: vec![operator], grants: Grants::Fall }
-}
-
 /// What the stewards sign, in this order, to replace an operator's key. Its nodes keep their right to write.
 pub fn succession(old: PublicKey, new: PublicKey) -> [Action; 3] {
     let revocation = Change::Revoke { keys: vec![old], grants: Grants::Stand };

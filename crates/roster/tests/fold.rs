@@ -1,7 +1,7 @@
 //! Who can change what in the roster.
 
 use keelway_format::*;
-use keelway_roster::{Ignored, Record, Roster, Standing, admission, dismissal, version};
+use keelway_roster::{Ignored, Record, Roster, Standing, admission, version};
 
 const STEWARD: u8 = 1;
 const ACME: u8 = 2;
@@ -66,7 +66,7 @@ fn an_operator_lists_nodes_only_between_its_admission_and_its_removal() {
     assert_eq!(append(&mut roster, BOLT, listing(new.clone()).action()), [new.key]);
     assert_eq!(roster.nodes[&new.key].standing, Standing::Serving);
 
-    assert_eq!(append(&mut roster, STEWARD, Action::change(dismissal(bolt))), [new.key]);
+    assert_eq!(append(&mut roster, STEWARD, Action::change(founded().dismissal(bolt))), [new.key]);
     assert_eq!(roster.nodes[&new.key].standing, Standing::Retired);
     assert_eq!(roster.nodes[&key(10).public()].standing, Standing::Serving);
     is_ignored(&mut roster, BOLT, listing(node(21, BOLT)), Ignored::NotOperator(bolt));
@@ -159,7 +159,7 @@ fn an_operator_goes_with_its_admission_and_a_founder_stays() {
 #[test]
 fn a_new_admission_brings_back_the_nodes_that_are_not_revoked_or_replaced() {
     let mut roster = after_a_fall();
-    append(&mut roster, HEIR, Action::change(dismissal(key(21).public())));
+    append(&mut roster, HEIR, Action::change(founded().dismissal(key(21).public())));
     append(&mut roster, ACME, listing(NodeInfo { name: "node22".into(), ..node(12, ACME) }).action());
     assert_eq!(append(&mut roster, HEIR, Action::change(admission(key(BOLT).public()))), [key(20).public()]);
     assert_eq!(standings(&roster, [20, 21, 22]), [Standing::Spare, Standing::Retired, Standing::Retired]);

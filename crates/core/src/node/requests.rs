@@ -74,6 +74,9 @@ impl Node {
             request if request == Request::STEWARDS => Desk::show_stewards(session, host),
             request if request == Request::HELD => edge.tell_what_is_held(session),
             Request::Newest { tag, after } => edge.gateway.ask_for_newest(session, tag, after),
+            Request::Write { tag, write } if host.awaits_roster(&write) => {
+                host.out.reply(session, Reply::Declined { tag, why: keelway_member::unread::BUSY })
+            }
             Request::Ticket(ticket) => {
                 show_ticket(&mut edge.intake, Asker::direct(host.out.me, session), *ticket, host)
             }

@@ -100,7 +100,7 @@ fn another_operator_can_raise_a_limit_while_it_lasts_and_never_lower_it() {
         show(&mut world, A, G, &app, 1)?;
         expect(write_3000(&mut world, &app)? == Outcome::Saved(3), "the largest ticket counts")?;
         let (steward, operator) = (world.roster.owner.clone(), world.operator_keys[F].public());
-        govern(&mut world, &steward, keelway_roster::dismissal(operator))?;
+        govern(&mut world, &steward, keelway_roster::Roster::default().dismissal(operator))?;
         expect(write_3000(&mut world, &app)? == OVER_QUOTA, "a removed operator's ticket does not count")
     });
 }
@@ -117,7 +117,7 @@ fn a_removed_operators_ticket_creates_nothing() {
         let mut world = opened()?;
         let (app, steward) = (world.app_under(root()), world.roster.owner.clone());
         show(&mut world, A, G, &app, 5_000)?;
-        let removal = keelway_roster::dismissal(world.operator_keys[G].public());
+        let removal = keelway_roster::Roster::default().dismissal(world.operator_keys[G].public());
         govern(&mut world, &steward, removal)?;
         expect(create(&mut world, &app)? == Outcome::NotYet(NotYet::NoTicket), "the ticket is void")
     });
@@ -255,7 +255,8 @@ fn a_ticket_that_a_rival_shows_to_a_later_member_does_not_become_the_apps_first(
         world.move_to(root(), &[B, C, D])?;
         world.make_leader(root(), D)?;
         let (steward, operator) = (world.roster.owner.clone(), world.operator_keys[A].public());
-        let (user, removal) = (world.user(&[D], false), Action::change(keelway_roster::dismissal(operator)));
+        let (user, removal) =
+            (world.user(&[D], false), Action::change(keelway_roster::Roster::default().dismissal(operator)));
         world.save(user, world.network(), &steward, removal)?;
         world.run_for(ms(3_000))?;
         world.make_leader(root(), D)?;
