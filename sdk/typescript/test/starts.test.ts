@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { type AppBatch, type ReadError, saved } from "keelway";
+import { type AppBatch, Key, type ReadError, saved } from "keelway";
 import { cli, client, gateway, numbers, texts } from "./network.js";
 
 /** A client whose first look at entry 1 of `ns` is answered only once `then` has run. */
@@ -62,6 +62,14 @@ test("a worker that starts while its group's log is trimmed takes no part of tha
   const floor = String((await bus.head(first.group)).lastSeq);
   const far = await racing(t, first.group, () => cli("ns", "trim", first.group, "--below", floor));
   await assert.rejects(far.lag("books", { ns }), /its places are lost/);
+});
+
+test("a ban that begins while its catalog is trimmed fails", async (t) => {
+  const bus = await client(t);
+  const app = await bus.create(t.name);
+  await bus.app(app).create(`${t.name} 1`);
+  const far = await racing(t, app, () => cli("ns", "trim", app, "--below", "3"));
+  await assert.rejects(far.app(app).revoke((await Key.generate()).public), { code: "trimmed" });
 });
 
 test("a reader of an app that is closed in `onError` has no place past what it gave", async (t) => {
