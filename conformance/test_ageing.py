@@ -13,7 +13,7 @@ from typing import Any
 import httpx
 import pytest
 
-from rig import Connect, Json, Network
+from rig import ALICE, Connect, Json, Network
 from test_apps import LONG_LEASE_MS, batches, command, create_lots
 from test_proxy import generated, running  # noqa: F401
 
@@ -249,3 +249,18 @@ def test_a_followed_app_waits_for_its_time(network: Network, connect: Connect) -
     while not (later := [entry for entry in network.log(lot) if entry["time"] >= since]):
         client.write(lot, b"bid")
     assert batches(client, 1)["entries"][0] == f"{lot}:{later[0]['seq']}"
+
+
+def test_a_lot_that_is_private_at_first_still_starts_at_the_first_reads_time(
+    network: Network, connect: Connect
+) -> None:
+    client, [lot] = connect(), create_lots(network, 1)
+    house = client.create("house")
+    client.call("grant", house, keys=[ALICE.public], roles=["reader"])
+    client.write(lot, b"older")
+    since = network.log(lot)[-1]["time"] + 1
+    cursor = client.call("read_app", house, ALICE, since=since)["cursor"]
+    assert batches(client)["failed"] == [lot]
+    client.call("grant", lot, keys=[ALICE.public], roles=["reader"])
+    client.call("read_app", house, ALICE, resume=cursor)
+    assert batches(client)["entries"] == [f"{lot}:3"]

@@ -34,6 +34,8 @@ pub(crate) const PAGE_WEIGHT: usize = weight_of(limits::PAGE_BYTES);
 const GROWTH: u64 = 4;
 /// How often a start that may move asks for a later head.
 const HEADS_SOUGHT: u8 = 3;
+/// How far a read in a group gets ahead of the floor with its first page.
+const FLOOR_LEAD: u64 = 256;
 
 pub(crate) struct Reader {
     pub read: Read,
@@ -55,6 +57,7 @@ pub(crate) struct Reader {
     /// The query for the policy, while it [lacks its lineage](Reader::lacks_lineage).
     pub tracer: Option<Tag>,
     wants_one_entry: bool,
+    has_met_floor: bool,
     search: Option<Box<Search>>,
     pace: Option<Box<Pace>>,
     /// That of the entries up to `position`. It is empty at first if the read began in the middle of a recovered log.
@@ -84,6 +87,7 @@ impl Reader {
     pub fn new(read: Read) -> Self {
         Self {
             wants_one_entry: read.to.map(Start::At) == Some(read.from),
+            has_met_floor: false,
             search: None,
             pace: Pace::of(&read),
             read,
@@ -173,9 +177,16 @@ impl Reader {
         let moves = self.is_seeking() && floor > self.delivered() + 1;
         if moves {
             (self.position, self.has_moved) = (Some(self.size.min(floor - 1)), true);
-            self.lineage = Lineage::default();
+            (self.lineage, self.has_met_floor) = (Lineage::default(), true);
         }
         moves
+    }
+
+    /// What a read in a group asks for while its start may move. One entry settles that. But the next page may wait
+    /// long for its turn, and a floor that keeps rising would pass it.
+    pub fn first_range(&self, has_room: bool) -> RangeInclusive<Seq> {
+        let entries = if self.has_met_floor && has_room { FLOOR_LEAD } else { 1 };
+        self.delivered() + 1..=(self.delivered() + entries).min(self.size).min(self.last())
     }
 
     /// The first head and the place from which the read goes on. It gives them once, when they are settled.

@@ -533,7 +533,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
       let start = after(place);
       if (part.isOvertaken) start = { from: "earliest", floor: undefined };
       else if (leeway?.asOf !== undefined)
-        start = { from: bare(await looks.seqAsOf(ns, leeway.asOf)), floor: undefined };
+        start = { from: await looks.startAsOf(ns, leeway.asOf), floor: undefined };
       else if (leeway && part.seeksFloor) start = { from: "earliest", floor: undefined };
       else await looks.checkNotRewound(ns, place, this.resumed);
       if (!this.running.has(part)) return;
@@ -560,7 +560,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
         [part.tries, part.leeway] = [undefined, undefined];
         return await this.getPast(part, this.missed(ns, feed.place));
       }
-      if (start.from === "earliest" && seq > leeway!.older)
+      if (part.seeksFloor && leeway && seq > leeway.older)
         throw new ReadError("trimmed", ns, { floor: seq + 1 });
       if (seq !== place.seq) this.makeReady({ ns, entries: [], before: place, after: feed.place });
       this.hasBegun(ns, part);

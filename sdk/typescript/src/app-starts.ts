@@ -31,7 +31,7 @@ export interface Leeway {
   asOf?: AsOf;
 }
 
-/** Where `last` or `next` was at a time when the namespace did not answer. */
+/** Where `last` or `next` was at a time, in a namespace that could not be read when the consumer began. */
 export interface AsOf {
   time: number;
   hasLast: boolean;
@@ -93,6 +93,8 @@ export class Looks {
         if (!(error instanceof ReadError) || error.code === "stopped") throw error;
         // One that does not exist yet will all be new, and its read reports any other trouble.
         const start = { ns, place: bare(0), older: 0 };
+        if (from === "earliest" && since && isError(error, "not_reader", "frozen", ...NO_ANSWER))
+          return { ...start, asOf: { time: Math.ceil(since) - 1, hasLast: false, isLate: false } };
         return from !== "earliest" && NO_ANSWER.includes(error.code)
           ? { ...start, asOf: { time: now, hasLast: from !== "next", isLate: false } }
           : start;
@@ -147,8 +149,8 @@ export class Looks {
     return `entries ${batch.first} to ${batch.last} are one atomic batch: give ${after} to pass over it, or ${before} to get all of it`;
   }
 
-  /** The entry before where `last` or `next` was at a time. */
-  async seqAsOf(ns: string, { time, hasLast, isLate }: AsOf): Promise<number> {
+  /** Where `last` or `next` was at a time. */
+  async startAsOf(ns: string, { time, hasLast, isLate }: AsOf): Promise<Span["from"]> {
     let [least, most, isKept] = [0, (await this.page(ns)).head.size, false];
     while (least < most) {
       const middle = most - Math.floor((most - least) / 2);
@@ -159,7 +161,7 @@ export class Looks {
       else most = middle - 1;
     }
     if (isLate && least > 0 && !isKept) throw new ReadError("trimmed", ns, { floor: least + 1 });
-    return hasLast && isKept ? least - 1 : least;
+    return least > 0 && !isKept ? "earliest" : bare(hasLast && isKept ? least - 1 : least);
   }
 
   /**
@@ -206,7 +208,7 @@ export class Looks {
     try {
       if (goal !== undefined) seq = ((await search(goal, [0, size], read))?.seq ?? size + 1) - 1;
     } catch (error) {
-      if (!isError(error, "not_reader", "frozen")) throw error;
+      if (goal !== "last-data" || !isError(error, "not_reader", "frozen")) throw error;
     }
     return {
       place: { seq, root: from === "next" && size > 0 ? toHex(head.root) : undefined, era },

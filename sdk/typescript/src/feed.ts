@@ -117,6 +117,8 @@ export class Feed {
   private hasHandedOn = false;
   /** Whether the start may still move past entries that were trimmed. */
   private mayMove: boolean;
+  /** The last entry that it may then pass. Once it has started, later ones are owed. */
+  private older = Infinity;
   /** From a move up to a floor or a time until it has caught up, the number under which its ranges count as one read. */
   private number: number | undefined;
   private static numbered = 0;
@@ -234,6 +236,7 @@ export class Feed {
     const goal = from === "last-data" ? from : from === "earliest" ? this.span.since : undefined;
     if (goal !== undefined) await this.owner.inTurn(() => this.searchStart(goal, Math.min(size, this.to)));
     else if (this.mayMove) await this.owner.inTurn(() => this.seek(page));
+    this.older = Math.max(size, this.place.seq);
     if (this.newest && goal === undefined) this.newest.begin(undefined);
     this.measure(page);
     this.hold(page);
@@ -648,7 +651,7 @@ export class Feed {
   /** Moves a start that may move past the entries that an error says were trimmed. Returns whether it did. */
   private moveTo(error: Error): boolean {
     const floor = this.mayMove && error instanceof ReadError ? (error.floor ?? 0) : 0;
-    if (floor <= this.place.seq + 1) return false;
+    if (floor <= this.place.seq + 1 || floor > this.older + 1) return false;
     this.number ??= Feed.numbered++;
     this.place = { seq: floor - 1, root: undefined, era: this.era };
     this.cancelAsks();

@@ -39,6 +39,16 @@ test("the earliest start moves with the floor, unless a cursor has named it", as
   await assert.rejects(texts(named), { code: "trimmed", floor: 4 });
 });
 
+test("the earliest start passes over no entry that came after the call", async (t) => {
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  const reader = await bus.read(ns, { from: "earliest", follow: true });
+  for (const text of numbers(3)) saved(await bus.write(ns, text));
+  saved(await bus.change(ns, { kind: "trim", floor: 4 }));
+  const got = await texts(reader, 1).catch(({ code }: ReadError) => code);
+  assert.equal(got, "trimmed");
+});
+
 test("a worker that starts while its catalog is trimmed tells of the lost listings", async (t) => {
   const bus = await client(t);
   const app = await bus.create(t.name);

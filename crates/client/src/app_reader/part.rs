@@ -466,7 +466,9 @@ impl Part {
             Leeway::AsOf { time, has_last, is_late } => {
                 let size = client.size_at(&read, time).await?;
                 let is_kept = match client.look(&read, Start::At(size.max(1))).await {
-                    Err(ReadError::Trimmed { .. }) if !is_late => false,
+                    Err(ReadError::Trimmed { .. }) if !is_late => {
+                        return client.read(read.start(Start::Earliest)).await;
+                    }
                     looked => looked.map(|_| size > 0)?,
                 };
                 client.read(read.from(size + u64::from(!(has_last && is_kept)))).await

@@ -21,7 +21,7 @@ pub(crate) const ANY_SIZE: Seq = (1 << 53) - 1;
 pub(crate) enum Leeway {
     /// Past trimmed entries up to this one, which are older than the consumer. A log that ages steadily needs that.
     Older(Seq),
-    /// To where `Last` or `Next` was at this time, when the namespace did not answer. Trimmed entries count as older,
+    /// To where `Last` or `Next` was at this time, in a namespace that could not be read. Trimmed entries count as older,
     /// unless the search `is_late` and left to a later read.
     AsOf { time: Time, has_last: bool, is_late: bool },
 }
@@ -56,6 +56,11 @@ impl Client {
             let leeway = match start.await {
                 Ok((cursor, size)) => return Ok((cursor, Leeway::Older(size))),
                 Err(ReadError::Stopped) => return Err(ReadError::Stopped),
+                Err(ReadError::Timeout(_) | ReadError::NotReader | ReadError::Frozen { .. })
+                    if let (Start::Earliest, Some(Time(since @ 1..))) = (read.from, read.since) =>
+                {
+                    Leeway::AsOf { time: Time(since - 1), has_last: false, is_late: false }
+                }
                 Err(ReadError::Timeout(_)) if read.from != Start::Earliest => {
                     Leeway::AsOf { time: now, has_last: read.from != Start::Next, is_late: false }
                 }
@@ -100,7 +105,7 @@ impl Client {
                 Ok(mut reader) => {
                     return Ok((Cursor { root: None, ..reader.cursor() }, reader.head().item.size));
                 }
-                Err(ReadError::NotReader | ReadError::Frozen { .. }) => {}
+                Err(ReadError::NotReader | ReadError::Frozen { .. }) if read.from == Start::LastData => {}
                 Err(error) => return Err(error),
             }
         }

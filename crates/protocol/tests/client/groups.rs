@@ -87,3 +87,21 @@ fn a_group_fills_a_gap_while_idle_reads_hold_the_budget() {
     world.run();
     assert!(world.entries(id) == world.log()[before..]);
 }
+
+#[test]
+fn a_read_that_has_met_the_floor_gets_ahead_of_it_with_its_first_page() {
+    let mut world = World::new(&["bad"]);
+    world.others_write(5);
+    world.others_do(Action::change(Change::Trim { floor: 3 }));
+    // The floor rises by two while a second page waits for its turn.
+    world.intercept = Box::new(|request| match *request {
+        Request::Query { tag, query: Query::ReadOn { from: 4, .. }, .. } => {
+            Some(vec![Reply::Declined { tag, why: Decline::Trimmed { floor: 5 } }])
+        }
+        _ => None,
+    });
+    let read = world.all().start(Start::Earliest);
+    let id = open(&mut world, &read, 1)[0];
+    world.run();
+    assert_eq!((&world.entries(id)[..], world.ended(id)), (&world.log()[2..], Some(Ok(()))));
+}
