@@ -39,7 +39,9 @@ The scripts of apps were run against the new design. Each that failed was rewrit
 
 `bugs/record/apps.py`, the kits, `examples/` and `outside/` create lots only as the catalog's owner, so none had to change.
 
-## What is weaker
+## What was weaker
+
+This held for 0.6.0. [The catalog's mark](ordering-sweeps.md#the-catalogs-mark) has ended it.
 
 Two scripts used to demand that an app's guest gets into no catalog. It now gets into a nested one, until that catalog's owner next lists or grants there.
 It can read the list, and a listing that it writes is foreign. That makes each ban in the nested app exit 5, though the ban holds in every real lot.

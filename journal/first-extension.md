@@ -28,6 +28,6 @@ A client sends the same settings with that time, under the same ID. So one entry
 
 ## Limits
 
-An admin's `close_at` that lands between a client's read of the policy and its second try is overwritten, as any two settings that race are. A second call that reuses an ID with an earlier `close_at` is taken for a repeat, if the leader would have moved its time too.
+The second try [names its reading](ordering-sweeps.md), so it overwrites no `close_at` that has landed since. A second call that reuses an ID with an earlier `close_at` is taken for a repeat, if the leader would have moved its time too.
 
 The simulator's judge holds every storm's log to the rule, and the traps in `rooms.rs` fail without `extensions-cover-earlier-data`.

@@ -1,5 +1,5 @@
 """The app `house` lists `spring`, which is the catalog of a sale. A guest's invitation to `house` must count in its lots,
-and must never let it put a namespace into the sale.
+and never in a catalog.
 
 --control first gives somebody a role in the app `spring`.
 """
@@ -17,8 +17,8 @@ with Network() as net:
     fake = net.create("fake", "--key", "guest")
     listing = json.dumps({"ns": fake, "name": "fake"})
     is_saved = answered(net, "write", "spring", listing, "--key", "guest", "--invitation", invitation)
-    is_listed = fake in counted(net, "spring")
+    is_listed = fake in listed(net, "spring")
 finish(
-    is_listed,
+    is_saved,
     f"the guest's write to the catalog is saved: {is_saved}; the sale lists the guest's namespace: {is_listed}",
 )

@@ -18,7 +18,9 @@ with Network() as net:
     net.ok("grant", "house", "moderator", "--role", "admin")
     time.sleep(30)
     net.ok("write", "house", json.dumps({"ns": payroll, "name": "lot-2"}), "--key", "moderator")
-    net.ok("revoke", "house", "clerk", "--ungranted", "--key", "moderator")
+    # Its sweep fails, since the moderator has no rank in the lots.
+    said = net.run("revoke", "house", "clerk", "--ungranted", "--key", "moderator")[1]
+    said[0]["outcome"] == "saved" or setup_failed("the catalog does not take the revocation")
     told = net.text("app", "revoke", "house", "cheat")
     is_barred = not writes(net, payroll, "clerk")
 finish(is_barred, f"the ban of another key gave {told}; the clerk is barred from the payroll: {is_barred}")

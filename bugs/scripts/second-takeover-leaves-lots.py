@@ -14,7 +14,7 @@ with Dev() as net:
     net.ok(*takeover)
     net.ok("ns", "set", "house", "--recovery", "heir", "--key", "heir")
     net.ok("app", "sync", "house", "--key", "heir")
-    net.ok("ns", "rotate", "house", "stolen", "--app", "--key", "heir")
+    net.ok("ns", "rotate", "house", "stolen", "--app", "--keep-recovery", "--key", "heir")
     code = net.text(*takeover)[0]
     told = net.run("write", "lot", "a thief's entry", "--key", "stolen")[1][0]["outcome"]
 finish(told == "saved", f"the second takeover exits {code}, and the stolen key's write is {told}")

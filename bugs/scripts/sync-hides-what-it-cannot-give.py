@@ -11,7 +11,9 @@ with Dev() as net:
         net.key(name)
     net.create("lot", "--app", "house", "--open", "--public")
     CONTROL or net.ok("ns", "rotate", "lot", "buyer")
-    net.ok("revoke", "house", "cheat", "--ungranted")
+    # Its own sweep fails in a lot that is sold.
+    said = net.run("revoke", "house", "cheat", "--ungranted")[1]
+    said[0]["outcome"] == "saved" or setup_failed("the catalog does not take the revocation")
     ban = net.text("app", "sync", "house")[0]
     bids = net.text("write", "lot", "bid", "--key", "cheat")[0] == 0
 
@@ -20,6 +22,7 @@ with Dev() as net:
     net.ok("grant", "shop", "manager", "--role", "admin")
     net.ok("app", "grant", "shop", "manager", "--role", "admin")
     net.ok("ns", "set", "shop", "--recovery", "fresh")
+    net.ok("ns", "set", "vase", "--recovery", "leaked")
     keys = net.text("app", "sync", "shop", "--key", "dev" if CONTROL else "manager")[0]
     takes = net.text("ns", "recover", "vase", "leaked", "--key", "leaked")[0] == 0
 finish(

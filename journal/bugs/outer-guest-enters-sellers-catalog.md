@@ -14,3 +14,5 @@ They now read the whole namespace before they let guests in. A seller's listing 
 An app's first inviter or admin now costs one read of each existing lot. Bans are sent before it. Marking each catalog instead would have shifted its numbers, and a seller cannot make a mark.
 
 The tests are `an_apps_invitation_counts_in_no_catalog_that_only_sellers_have_filled`, `a_catalog_is_known_by_a_late_listing_or_one_that_was_made_again`, and one in `app.test.ts`.
+
+In 0.6.0 the guest could enter again, and the script was weakened to allow that. [The catalog's mark](../ordering-sweeps.md#the-catalogs-mark) now keeps it out, and the script has its strict form back.

@@ -19,6 +19,7 @@ pub struct Changes {
     /// For the first change.
     expect_seq: Option<Seq>,
     era: Option<Era>,
+    is_alone: bool,
 }
 
 impl Changes {
@@ -29,7 +30,7 @@ impl Changes {
     pub fn new(list: Vec<Change>) -> Self {
         assert!(!list.is_empty(), "there is a change to make");
         let id = (list.len() > 1).then(|| format!("change-{:.24}", Hash(crate::entropy())));
-        Self { expect_seq: None, era: None, list, id }
+        Self { expect_seq: None, era: None, is_alone: false, list, id }
     }
 
     /// Each key once, in order. Repeats would take room in the policy, and make a revocation count as a flood.
@@ -64,13 +65,19 @@ impl Changes {
         Self { era: era.into(), ..self }
     }
 
+    /// They change one namespace, even if that is an app's catalog. [`Client::app_to_sync`] says what is then left to do.
+    #[must_use]
+    pub fn alone(self) -> Self {
+        Self { is_alone: true, ..self }
+    }
+
     /// The ID that retries them. A single change with no name has its write's automatic ID.
     pub fn id(&self) -> Option<&str> {
         self.id.as_deref()
     }
 
     fn draft(&self, ns: NsId, key: Arc<SecretKey>, part: usize) -> Draft {
-        let Changes { list, id, expect_seq, era } = self;
+        let Changes { list, id, expect_seq, era, .. } = self;
         let name = |part| Some(format!("{}/{}", WriteId::from_text(id.as_ref()?, Time(0)), self.label(part)));
         Draft {
             id: if part == list.len() - 1 { id.clone() } else { name(part) },
@@ -160,6 +167,9 @@ impl Client {
     /// Sends each change once the one before it is saved. The outcome is that of the first that is not
     /// saved, or else of the last. Its ID stands for them all: send them again under it to finish them.
     /// Submitting its `write` gives `Saved` only if all are saved, and sends no earlier change.
+    ///
+    /// A ban, withdrawal or change of recovery keys in an app's catalog is followed by [`crate::App::sync`]. If that
+    /// fails, the outcome is `NotYet` or `Unknown` though the catalog has the change, and a repeat goes on with it.
     pub fn change_all(&self, ns: NsId, key: &Arc<SecretKey>, changes: &Changes) -> Pending {
         let (pending, done) = Pending::new();
         self.change_all_with(ns, key.clone(), changes.clone(), done);
@@ -175,9 +185,18 @@ impl Client {
         done: impl FnOnce(Written) + Send + 'static,
     ) {
         let (client, number) = (self.clone(), self.open_changes().open());
-        let done = Box::new(move |written| {
+        let finish = move |client: Client, written| {
             done(written);
             client.open_changes().settle(number);
+        };
+        let may_sweep = !changes.is_alone && self.may_need_sweep(ns, key.public(), &changes);
+        let sweep = may_sweep.then(|| (key.clone(), changes.clone()));
+        let done = Box::new(move |written: Written| match sweep.filter(|_| written.saved().is_ok()) {
+            None => finish(client, written),
+            Some((key, changes)) => drop(tokio::spawn(async move {
+                let written = client.sweep_after(ns, &key, &changes, written).await;
+                finish(client, written);
+            })),
         });
         let sending = Sending { client: self.clone(), ns, key, changes, question: None, done };
         if sending.last() == 0 { sending.send(0) } else { sending.ask() }

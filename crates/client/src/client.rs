@@ -273,11 +273,13 @@ impl Client {
         self.send(Draft::batch(ns, key, payloads))
     }
 
+    /// The outcome is as in [`Client::change_all`].
     pub fn change(&self, ns: NsId, key: &SecretKey, change: Change) -> Pending {
-        self.send(Draft::new(ns, key, Action::change(change)))
+        self.change_all(ns, &Arc::new(key.clone()), &Changes::new(vec![change]))
     }
 
-    /// Signs and writes a draft, which may have an ID, an expected number or an invitation.
+    /// Signs and writes a draft, which may have an ID, an expected number or an invitation. It changes one
+    /// namespace, even if that is an app's catalog.
     pub fn send(&self, draft: Draft) -> Pending {
         let (pending, done) = Pending::new();
         self.send_with(draft, done);

@@ -7,7 +7,7 @@ use crate::settings::Number;
 use crate::task::Task;
 use futures::TryFutureExt;
 use keelway_client::format::{NsId, Owners, PublicKey};
-use keelway_client::{App, AppError};
+use keelway_client::{App, AppError, Handover};
 use pyo3::{exceptions::PyValueError, prelude::*};
 use std::sync::Arc;
 
@@ -76,9 +76,10 @@ impl AppRights {
         self.change(|app| async move { app.sync().await })
     }
 
-    fn rotate(&self, owners: Vec<String>, threshold: Number<u8>) -> PyResult<Task> {
-        let owners = Owners::new(threshold.0, self.keys(&owners)?);
-        self.change(|app| async move { app.rotate(owners).await })
+    fn rotate(&self, owners: Vec<String>, threshold: Number<u8>, keep_recovery: bool) -> PyResult<Task> {
+        let kind = if keep_recovery { Handover::RotationKeepingRecovery } else { Handover::Rotation };
+        let handover = kind(Owners::new(threshold.0, self.keys(&owners)?));
+        self.change(|app| async move { app.hand_over(&handover, Vec::new(), |_, _, _| {}).await })
     }
 
     fn recover(&self, owners: Vec<String>, threshold: Number<u8>) -> PyResult<Task> {

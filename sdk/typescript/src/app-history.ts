@@ -3,7 +3,8 @@
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Entry } from "./format/page.js";
 import { settingsOf } from "./format/settings.js";
-import { type Change, type Role, type Write } from "./format/types.js";
+import { type Change, type Role, ROLES, type Write } from "./format/types.js";
+import { parseId } from "./format/write.js";
 import { resumedEra } from "./lineage.js";
 
 export const RANK = { reader: 0, writer: 0, inviter: 1, admin: 2, owner: 3 };
@@ -51,10 +52,16 @@ export class History {
   owners = { threshold: 1, keys: [] as string[] };
   /** The app whose invitations count here. It is undefined until an entry says. */
   app: string | null | undefined;
+  /** Whether it has ever named itself as its app. */
+  private isMarked = false;
+  /** Whether it admits only its owners, after a recovery. */
+  isShut = false;
   isDeleted = false;
   recovery: string | null = null;
   /** Every recovery commitment that it has had. */
   readonly commitments = new Set<string | null>();
+  /** Each entry that has changed it. */
+  readonly recoveryChanges: Place[] = [];
   /** The number of the entry that gave it its present owners. */
   ownedSince = 1;
   readonly appGiven = new Lists<Given>();
@@ -62,12 +69,19 @@ export class History {
   readonly withdrawn = new Lists<Withdrawn>();
   /** The number of the last withdrawal, or 0. */
   lastWithdrawal = 0;
+  /** The number of the owners' last change. */
+  lastByOwners = 1;
   /** That of its last policy entry. */
   readonly place: Place = { era: 0, seq: 0 };
-  /** Every key that has ever been an owner or an admin. */
+  /** Every key that has ever been an owner, or has been an admin with no withdrawal of that since. */
   readonly governors = new Set<string>();
-  /** Those of them that have been owners. */
+  /** The admins whose rank a withdrawal has ended. */
+  readonly demoted = new Set<string>();
   readonly everOwners = new Set<string>();
+  /** The entry by which each key last ceased to be an owner. */
+  readonly leftAt = new Map<string, number>();
+  /** The entries that made a key an owner. */
+  private readonly joinings: number[] = [];
   private readonly offices = new Map<string, Office>();
   /** Every grant that was no invitation, and those grants of either kind that the policy has recorded. */
   private readonly granted = new Lists<Given>();
@@ -75,9 +89,45 @@ export class History {
 
   constructor(readonly entries: Entry[]) {
     for (const entry of entries) {
-      Object.assign(this.place, { era: Math.max(this.place.era, resumedEra(entry)), seq: entry.seq });
+      const [era, { recovery }] = [resumedEra(entry), this];
+      this.isShut ||= era > this.place.era;
+      Object.assign(this.place, { era: Math.max(this.place.era, era), seq: entry.seq });
       this.fold(entry.seq, entry.write);
+      if (this.recovery !== recovery) this.recoveryChanges.push({ ...this.place });
     }
+  }
+
+  get ns(): string {
+    return this.entries[0]!.ns;
+  }
+
+  /** Whether it is known to be an app's catalog: it holds an app's roles, or has once named itself as its app. */
+  get isCatalog(): boolean {
+    return this.isMarked || this.appGiven.size > 0;
+  }
+
+  /** Whether a key has ceased to be an owner after entry `seq`. */
+  hasLeftSince(key: string | undefined, seq: number): boolean {
+    return seq < (this.leftAt.get(key!) ?? 0);
+  }
+
+  /** The last entry that made a key an owner while this key was one, or before. */
+  lastJoining(key: string): number {
+    return this.joinings.findLast((seq) => this.isOwner(key) || seq < (this.leftAt.get(key) ?? Infinity))!;
+  }
+
+  /** Those of these keys' roles that are `wanted`. */
+  rolesOf(keys: string[], wanted: (key: string, role: Role) => boolean): Map<string, Role[]> {
+    const roles = (key: string) => ROLES.filter((role) => this.hasRole(key, role) && wanted(key, role));
+    return new Map(keys.map((key) => [key, roles(key)] as const).filter(([, held]) => held.length > 0));
+  }
+
+  /** Whether some key's policy entry has this name. */
+  hasNamed(text: string): boolean {
+    const wanted = parseId(text, 0);
+    return this.entries.some(
+      ({ write: { id } }) => id.kind === "named" && wanted.kind === "named" && id.name === wanted.name,
+    );
   }
 
   isOwner(key: string): boolean {
@@ -137,7 +187,10 @@ export class History {
   /** Whether a revocation would take anything from this key. `falls` says that its grants would all fall. */
   canLose(key: string, falls: boolean): boolean {
     const hasAny =
-      this.recorded.has(key) || this.appGiven.has(key) || (this.governors.has(key) && !this.isOwner(key));
+      this.recorded.has(key) ||
+      this.appGiven.has(key) ||
+      this.demoted.has(key) ||
+      (this.governors.has(key) && !this.isOwner(key));
     return hasAny && (!this.revoked.has(key) || (falls && least(this.revoked.of(key)) > 0));
   }
 
@@ -171,6 +224,7 @@ export class History {
       this.rotate(action.policy.owners, seq);
       for (const change of action.policy.changes) this.change(change, act);
     } else if (action.kind === "change") {
+      if (rank === RANK.owner) this.lastByOwners = seq;
       this.change(action.change, act);
     } else if (action.invitation) {
       const { issuer, mayRead } = action.invitation;
@@ -189,6 +243,7 @@ export class History {
   private change(change: Change, act: Act): void {
     if ("owners" in change) this.rotate(change.owners, act.seq);
     if (change.kind === "recover") this.recovery = null;
+    if (change.kind === "resume") this.isShut = !change.open;
     if (change.kind === "revoke") {
       const { grants } = change;
       const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
@@ -207,7 +262,9 @@ export class History {
       for (const key of change.keys) {
         for (const role of change.roles)
           this.withdrawn.add(key, { ...act, ...this.place, role, copyOf: change.copyOf });
-        for (const { keys } of change.roles.includes("admin") ? this.offices.values() : []) keys.delete(key);
+        if (!change.roles.includes("admin")) continue;
+        for (const { keys } of this.offices.values()) keys.delete(key);
+        if (!this.everOwners.has(key) && this.governors.delete(key)) this.demoted.add(key);
       }
     } else if ("keys" in change) {
       for (const role of "role" in change ? [change.role] : change.roles) {
@@ -222,11 +279,14 @@ export class History {
     }
     const { app = this.app, recovery = this.recovery } = settingsOf(change);
     [this.app, this.recovery] = [app, recovery];
+    this.isMarked ||= app === this.ns;
     this.commitments.add(recovery);
     this.isDeleted ||= change.kind === "delete";
   }
 
   private rotate(owners: History["owners"], seq: number): void {
+    for (const key of this.owners.keys) if (!owners.keys.includes(key)) this.leftAt.set(key, seq);
+    if (owners.keys.some((key) => !this.isOwner(key))) this.joinings.push(seq);
     [this.owners, this.ownedSince] = [owners, seq];
     for (const key of owners.keys) for (const all of [this.governors, this.everOwners]) all.add(key);
   }

@@ -3,10 +3,10 @@
  * `vectors/apps.json` holds it to the Rust client's answers.
  */
 
-import { type Given, type History, least, RANK, type Revoked } from "./app-history.js";
-import { copiesIn, isLater, withdrawalIn } from "./app-withdrawals.js";
+import { type Given, type History, least, type Place, RANK, type Revoked } from "./app-history.js";
+import { copiesIn, inLists, isLater, withdrawalIn, withdrawals } from "./app-withdrawals.js";
 import { grantOf, inOrder, withdrawalOf } from "./format/settings.js";
-import { type Change, type Grants, LIMITS, type Role, ROLES } from "./format/types.js";
+import { type Change, type Grants, type Role, ROLES } from "./format/types.js";
 
 /** One grant, withdrawal or ban, as a caller asks for it. A ban has no roles. */
 export interface Asked {
@@ -17,20 +17,14 @@ export interface Asked {
   isSync?: boolean;
   /** A withdrawal has only this. */
   withdrawn?: { keys: Set<string>; roles: Role[] };
+  /** How far the catalog had come when its sweep began. A grant gives nothing that a later entry has withdrawn. */
+  began?: Place;
 }
 
 export const NOTHING_NEW: Asked = { keys: new Set() };
 
 /** A key, with the last entry whose grants by it may stand. */
 type Ban = [key: string, trusted: number];
-
-/** The keys of each kind, in lists that fit one entry. */
-function* inLists<K>(all: [key: string, kind: K][]): Generator<[kind: K, keys: string[]]> {
-  const kinds = new Map(all.map(([, kind]) => [kind, [] as string[]]));
-  for (const [key, kind] of all) kinds.get(kind)!.push(key);
-  for (const [kind, keys] of kinds)
-    for (keys.sort(); keys.length > 0;) yield [kind, keys.splice(0, LIMITS.keysPerChange)];
-}
 
 /** The keys that lose something go first and apart, since no quota or block stops such a list. */
 function revocations(lot: History, bans: Ban[]): Change[] {
@@ -90,8 +84,10 @@ export class Rights {
    */
   missing(lot: History, me: string, asked: Asked): Change[] {
     const [{ catalog }, rank, banned] = [this, lot.rank(me), this.banned(asked)];
-    const mayBan = ([key]: Ban) =>
-      rank === RANK.owner ? !lot.isOwner(key) : rank === RANK.admin && !lot.governors.has(key);
+    const mayBan = ([key, trusted]: Ban) =>
+      rank === RANK.owner
+        ? !lot.isOwner(key)
+        : rank === RANK.admin && !lot.governors.has(key) && (trusted === Infinity || !lot.demoted.has(key));
     const bans = this.missingBans(lot, banned).filter(
       (ban) => mayBan(ban) || asked.isSync || banned.has(ban[0]),
     );
@@ -101,13 +97,8 @@ export class Rights {
     const roles = new Map<string, Role[]>();
     const give = (key: string, role: Role) => {
       const lasts = ({ issuer }: Given) => issuer === undefined || issuer === me || lot.isOwner(issuer);
-      const isBarred = allowed.has(key) || lot.revoked.has(key) || this.bans(key).length > 0;
-      const isBehind = copiesIn(lot, catalog, me, key, role).some(({ upTo }) => isLater(upTo, catalog.place));
-      if (
-        !isBarred &&
-        !isBehind &&
-        !lot.given(key, role).some((given) => lasts(given) && lot.stands(key, given))
-      )
+      const isBarred = allowed.has(key) || lot.revoked.has(key) || this.isBanned(key);
+      if (!isBarred && !lot.given(key, role).some((given) => lasts(given) && lot.stands(key, given)))
         roles.set(key, inOrder([...(roles.get(key) ?? []), role]));
     };
     const isTrusted = ({ issuer }: Given) =>
@@ -117,9 +108,14 @@ export class Rights {
         if (rank > RANK[role] && !this.hasHad(lot, me, key, role)) give(key, role);
     // An owner's grant is in the catalog, where a withdrawal may have followed it.
     const isRecorded = catalog.rank(me) === RANK.owner;
+    const isOvertaken = (key: string, role: Role) => {
+      const last = withdrawalIn(catalog, key, role);
+      return (
+        (isRecorded || (last && asked.began && isLater(last, asked.began))) && this.hasWithdrawn(key, role)
+      );
+    };
     for (const key of asked.keys)
-      for (const role of asked.roles ?? [])
-        if (!(isRecorded && this.hasWithdrawn(key, role))) give(key, role);
+      for (const role of asked.roles ?? []) if (!isOvertaken(key, role)) give(key, role);
 
     const invites = () => [...catalog.appGiven.values()].flat().some(({ role }) => RANK[role] > 0);
     const takesGuests = copies && lot.app === undefined && lot.appGiven.size === 0 && invites();
@@ -129,10 +125,10 @@ export class Rights {
       lot.recovery && lot.recovery !== catalog.recovery && catalog.commitments.has(lot.recovery);
     const recovery: Change = { kind: "set_recovery", commitment: catalog.recovery };
     const grants = inLists([...roles].map(([key, lacked]) => [key, lacked.join()]));
-    const [withdrawals, beyond] = this.missingWithdrawals(lot, me, asked, (key) => mayBan([key, Infinity]));
+    const [withdrawn, beyond] = this.missingWithdrawals(lot, me, asked, (key) => mayBan([key, Infinity]));
     return [
       ...revocations(lot, [...allowed]),
-      ...withdrawals,
+      ...withdrawn,
       ...[...grants].map(([names, keys]) => grantOf(names.split(",") as Role[], keys)),
       ...(takesGuests ? [setting] : []),
       ...(rank === RANK.owner ? this.missingOwnership(lot, me) : []),
@@ -159,38 +155,80 @@ export class Rights {
       if (!last || !(mayWithdraw(key) || isAsked)) return false;
       return copiesIn(lot, catalog, me, key, role).every(({ upTo }) => isLater(last, upTo));
     };
-    const all = [...catalog.withdrawn.keys()]
-      .filter((key) => !lot.revoked.has(key) && !catalog.isOwner(key))
-      .map((key) => ({ key, roles: ROLES.filter((role) => lacks(key, role)) }))
-      .filter(({ roles }) => roles.length > 0);
-    const copyOf = { kind: "app", app: catalog.entries[0]!.ns, ...catalog.place } as const;
+    const isLeft = (key: string) => !lot.revoked.has(key) && !catalog.isOwner(key);
+    const leftovers = this.leftovers(lot);
+    const isLeftOver = (key: string, role: Role) =>
+      leftovers.get(key)?.includes(role) && (mayWithdraw(key) || isSync);
+    const all = [...new Set([...catalog.withdrawn.keys(), ...leftovers.keys()])]
+      .filter(isLeft)
+      .map((key): [string, Role[]] => [
+        key,
+        ROLES.filter((role) => lacks(key, role) || isLeftOver(key, role)),
+      ])
+      .filter(([, roles]) => roles.length > 0);
+    const copyOf = { kind: "app", app: catalog.ns, ...catalog.place } as const;
     // The keys that lose something go first and apart, since no quota or block stops such a list.
     const changes = (may: boolean) =>
       [true, false].flatMap((loses) => {
         const some = all.filter(
-          ({ key, roles }) =>
+          ([key, roles]) =>
             mayWithdraw(key) === may && roles.some((role) => lot.hasRole(key, role)) === loses,
         );
-        const lists = [
-          ...inLists(some.map(({ key, roles }) => [key, roles.map((role) => ROLES.indexOf(role)).join("")])),
-        ];
-        return lists
-          .sort(([a], [b]) => Number(a > b) - Number(a < b))
-          .map(([places, keys]): Change => ({
-            kind: "withdraw",
-            roles: [...places].map((at) => ROLES[Number(at)]!),
-            keys,
-            copyOf,
-          }));
+        return withdrawals(some, copyOf);
       });
     return [changes(true), changes(false)];
   }
 
-  /** Whether the app's last word on a role is a withdrawal. */
+  /** The roles that the catalog's owners, past or present, have kept in a namespace from their time as owners. A role that was given afterwards stays. */
+  leftovers(lot: History): Map<string, Role[]> {
+    const { catalog } = this;
+    const former = [...catalog.everOwners].filter((key) => !lot.isOwner(key));
+    return lot.rolesOf(former, (key, role) => {
+      const left =
+        catalog.leftAt.has(key) && catalog.entries.find(({ seq }) => seq === catalog.leftAt.get(key));
+      if (left && this.hasRole(key, role)) return false;
+      const isCopy =
+        left &&
+        lot.entries[0]!.time <= left.time &&
+        this.hasLapsed(key, role) &&
+        lot.withdrawals(key, role).length === 0;
+      return (
+        isCopy || lot.rights(key).every((right) => right.role !== role || lot.hasLeftSince(key, right.seq))
+      );
+    });
+  }
+
+  /**
+   * The name for a namespace's copy of the catalog's last change of recovery keys, if it lacks that copy.
+   * A paused sweep may still be about to write an earlier commitment. So once there has been one, a namespace
+   * gets the copy even if its commitment is right, which holds back that write.
+   */
+  missingRecoveryCopy(lot: History): string | undefined {
+    const last = this.catalog.recoveryChanges.slice(1).at(-1);
+    const name = last && `app/recovery/${this.catalog.ns}/${last.era}/${last.seq}`;
+    return name && !lot.hasNamed(name) ? name : undefined;
+  }
+
+  hasRole(key: string, role: Role): boolean {
+    return this.standing(key).some((given) => given.role === role);
+  }
+
+  isBanned(key: string): boolean {
+    return this.bans(key).length > 0;
+  }
+
+  /** Whether the app gave a key this role before the key gave up the catalog, which ended it. */
+  private hasLapsed(key: string, role: Role): boolean {
+    const { catalog } = this;
+    return catalog.appGiven
+      .of(key)
+      .some((given) => given.role === role && catalog.hasLeftSince(key, given.seq));
+  }
+
+  /** Whether the app's last word on a role is a withdrawal, or its holder's end as an owner. */
   private hasWithdrawn(key: string, role: Role): boolean {
-    return (
-      !!withdrawalIn(this.catalog, key, role) && !this.standing(key).some((given) => given.role === role)
-    );
+    const hasEnded = !!withdrawalIn(this.catalog, key, role) || this.hasLapsed(key, role);
+    return hasEnded && !this.hasRole(key, role);
   }
 
   private unwithdrawn(key: string): Given[] {
@@ -208,10 +246,12 @@ export class Rights {
     const { catalog } = this;
     const [{ owners }, changes] = [catalog, lot.endOfOversight(catalog.entries[0]!.ns)];
     const commitment = catalog.recovery ?? (catalog.commitments.has(lot.recovery) ? null : lot.recovery);
-    if (commitment !== lot.recovery) changes.push({ kind: "set_recovery", commitment });
+    if (commitment !== lot.recovery || this.missingRecoveryCopy(lot))
+      changes.push({ kind: "set_recovery", commitment });
     const lacksOwners =
       catalog.rank(me) === RANK.owner &&
       lot.everOwners.size === 1 &&
+      lot.ownedSince === 1 &&
       owners.keys.length > 1 &&
       !owners.keys.some((key) => lot.revoked.has(key));
     return lacksOwners ? [...changes, { kind: "set_owners", owners }] : changes;
@@ -254,27 +294,35 @@ export class Rights {
 
   /** Whoever copies a revocation lends it its own rank. So it is a ban only if its signer outranks the key in the app. */
   private counts(key: string | undefined, { rank, seq, issuer }: Revoked): boolean {
-    const before = (key?: string) => this.catalog.appGiven.of(key).filter((given) => given.seq < seq);
-    if (rank >= RANK.admin) return rank === RANK.owner || !this.wasAdmin(key, seq);
-    return before(issuer).some(({ role }) => RANK[role] > 0) && before(key).length === 0;
+    if (rank >= RANK.admin) return rank === RANK.owner || !this.rolesBefore(key, seq).includes("admin");
+    const hasInvited = this.catalog.appGiven
+      .of(issuer)
+      .some((given) => given.seq < seq && RANK[given.role] > 0);
+    return hasInvited && this.rolesBefore(key, seq).length === 0;
   }
 
-  /** Whether a key was an admin of the app just before the catalog's entry `at`. */
-  private wasAdmin(key: string | undefined, at: number): boolean {
-    const stood = ({ issuer, seq }: Given) =>
-      seq < at && !this.catalog.revoked.of(issuer).some((ban) => ban.seq < at && ban.trusted < seq);
-    return this.catalog.appGiven.of(key).some((given) => given.role === "admin" && stood(given));
+  /** A key's roles in the app just before the catalog's entry `at`. */
+  private rolesBefore(key: string | undefined, at: number): Role[] {
+    const { catalog } = this;
+    const stood = ({ issuer, seq, role }: Given) =>
+      seq < at &&
+      !catalog.revoked.of(issuer).some((ban) => ban.seq < at && ban.trusted < seq) &&
+      !catalog.withdrawals(key, role).some((one) => one.rank === RANK.owner && seq < one.seq && one.seq < at);
+    return catalog.appGiven
+      .of(key)
+      .filter(stood)
+      .map(({ role }) => role);
   }
 
   private hasFallen({ issuer, seq }: Given): boolean {
     return least(this.bans(issuer)) < seq;
   }
 
-  /** An owner makes itself an inviter only so that its invitations count, which ends with its ownership. */
+  /** An owner's roles end with its ownership. */
   private standing(key: string): Given[] {
-    const hasLapsed = ({ role, issuer }: Given) =>
-      role === "inviter" && issuer === key && !this.catalog.isOwner(key);
-    return this.unwithdrawn(key).filter((given) => !this.hasFallen(given) && !hasLapsed(given));
+    return this.unwithdrawn(key).filter(
+      (given) => !this.hasFallen(given) && !this.catalog.hasLeftSince(key, given.seq),
+    );
   }
 
   /** Time stamps join the two logs' numbers. */
@@ -293,7 +341,8 @@ export class Rights {
         !wasInviter &&
         lot.rights(key).every(({ issuer }) => this.bans(key).some((ban) => ban.issuer === issuer));
       const bans = this.bans(key, lot.governors.has(key) ? RANK.owner : isGuest ? RANK.inviter : RANK.admin);
-      if (bans.length > 0) ban(key, inLot(least(bans)));
+      // What a demoted admin has granted is as safe from other admins as it was.
+      if (bans.length > 0) ban(key, inLot(least(lot.demoted.has(key) ? this.bans(key, RANK.owner) : bans)));
     }
     for (const [key, trusted] of asked) ban(key, trusted);
     return [...missing];

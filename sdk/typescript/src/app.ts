@@ -3,14 +3,17 @@
  *
  * A creation lists its namespace and then reads the rights. A change of rights goes into the catalog and then
  * reads the list. The catalog orders the two, so whichever comes second sees the other.
+ *
+ * Sweeps may overlap, and be paused at any point. So each plans from a namespace and a catalog that it has read in
+ * that order, and its writes name that reading of the namespace. A later sweep's copy there holds them back.
  */
 
 import { Handover } from "./app-handover.js";
-import { History, RANK } from "./app-history.js";
-import { type Asked, makesGrantsFall, needsNewPlan, NOTHING_NEW, Rights } from "./app-rights.js";
-import { inEach, NOT_ENTITLED, savedIn, Sweeper, trimmedOf } from "./app-sweep.js";
-import { knowsLess } from "./app-withdrawals.js";
+import { History } from "./app-history.js";
+import { type Asked, makesGrantsFall, needsNewPlan, NOTHING_NEW, type Rights } from "./app-rights.js";
+import { inEach, mayBeOvertaken, NOT_ENTITLED, PLANS, savedIn, Sweeper, trimmedOf } from "./app-sweep.js";
 import type { Client } from "./client.js";
+import { checkFlag } from "./format/codec.js";
 import { parseKey } from "./format/printed.js";
 import { inOrder } from "./format/settings.js";
 import { type Change, type Owners, type Role, ROLES } from "./format/types.js";
@@ -18,9 +21,6 @@ import type { Signer } from "./format/write.js";
 import { checkPublic, invite, type Terms } from "./key.js";
 import { only } from "./options.js";
 import type { ReadError, Written } from "./outcome.js";
-import { isWithdrawn } from "./withdrawals.js";
-
-const NO_GUESTS: Change = { kind: "set", settings: [{ kind: "app", value: null }] };
 
 function keysOf(given: string | string[]): Set<string> {
   checkPublic([given].flat());
@@ -28,7 +28,6 @@ function keysOf(given: string | string[]): Set<string> {
 }
 
 function ownersOf(keys: string | string[], options: { threshold?: number }): Owners {
-  only(options, "threshold");
   return { threshold: options.threshold ?? 1, keys: [...keysOf(keys)].sort() };
 }
 
@@ -48,13 +47,10 @@ export class App {
   /** Creates a namespace, lists it, and gives it the app's bans and roles. It takes an owner of the catalog. */
   async create(name: string, options: { acceptEra?: number } = {}): Promise<string> {
     only(options, "acceptEra");
-    const { client, catalog, as } = this;
-    const [before, trimmed] = await Promise.all([this.sweeper.history(catalog), this.trimmed()]);
+    const { client, catalog, as, sweeper } = this;
+    const [{ catalog: before }, trimmed] = await Promise.all([sweeper.rights(), this.trimmed()]);
     if (!before.isOwner(as.key.public)) savedIn(catalog, NOT_ENTITLED);
     const ns = await client.create(name, { ...as, ...options });
-    // Another app lists this catalog, and its guests must not read or write here.
-    if (before.app && before.appGiven.size === 0 && before.rank(as.key.public) === RANK.owner)
-      savedIn(catalog, await client.change(catalog, NO_GUESTS, as));
     const ownedAt = (at: number) =>
       new History(before.entries.filter(({ seq }) => seq <= at)).isOwner(as.key.public);
     for (let id = `catalog/${ns}`; ;) {
@@ -63,8 +59,9 @@ export class App {
       if (!isTaken && savedIn(catalog, written) > trimmed && ownedAt(savedIn(catalog, written))) break;
       id = `catalog/${ns}/after-${isTaken ? written.at : savedIn(catalog, written)}`;
     }
+    await sweeper.mark(before);
     if (ns !== catalog)
-      await this.complete(ns, await this.sweeper.history(ns), await this.rights(), NOTHING_NEW);
+      await this.complete(ns, await sweeper.history(ns), await sweeper.rights(), NOTHING_NEW);
     return ns;
   }
 
@@ -116,14 +113,23 @@ export class App {
     if (trimmed) throw trimmed;
   }
 
-  /** Gives the app's namespaces and then its catalog to other owners. */
-  async rotate(keys: string | string[], options: { threshold?: number } = {}): Promise<void> {
-    await new Handover(this.sweeper, { kind: "set_owners", owners: ownersOf(keys, options) }).rotate();
+  /**
+   * Gives the app's namespaces and then its catalog to other owners. The owners who leave lose their roles. The app
+   * then loses its recovery keys too, unless `keepRecovery` is set.
+   */
+  async rotate(
+    keys: string | string[],
+    options: { threshold?: number; keepRecovery?: boolean } = {},
+  ): Promise<void> {
+    only(options, "threshold", "keepRecovery");
+    const change = { kind: "set_owners", owners: ownersOf(keys, options) } as const;
+    await new Handover(this.sweeper, change, checkFlag(options.keepRecovery ?? false)).run();
   }
 
   /** Takes over the catalog and then the app's namespaces, as a key of their recovery commitment. */
   async recover(keys: string | string[], options: { threshold?: number } = {}): Promise<void> {
-    await new Handover(this.sweeper, { kind: "recover", owners: ownersOf(keys, options) }).takeOver();
+    only(options, "threshold");
+    await new Handover(this.sweeper, { kind: "recover", owners: ownersOf(keys, options) }, true).run();
   }
 
   /** Signs one invitation for all the app's namespaces. It counts once the app has an inviter or an admin. */
@@ -138,40 +144,39 @@ export class App {
     return trimmedOf(reader);
   }
 
-  private async rights(): Promise<Rights> {
-    return new Rights(await this.sweeper.history(this.catalog));
-  }
-
   /** Puts a change in the catalog, unless it is there. The holders of the roles that fall are banned in a second round. */
   private async record(asked: Asked, isFirst = true): Promise<Written | undefined> {
     const { keys, roles } = asked.withdrawn ?? asked;
     if (keys.size === 0 || roles?.length === 0) return { outcome: "refused", reason: "malformed" };
-    const [rights, me] = [await this.rights(), this.as.key.public];
+    const [rights, me] = [await this.sweeper.rights(), this.as.key.public];
     const [at, changes] = [rights.bars(asked), rights.unrecorded(me, asked)];
     if (at !== undefined) return { outcome: "refused", reason: "names_revoked_key", at };
     if (changes.length > 0 && rights.isBeyond(me, asked)) return NOT_ENTITLED;
-    const written = await this.sendAll(this.catalog, changes);
+    const written = await this.recordAll(changes);
     const looksAgain = isFirst && written?.outcome === "saved" && changes.some(makesGrantsFall);
     return looksAgain ? this.record(asked, false) : written;
   }
 
   /** The first that is not saved, or else the last. */
-  private async sendAll(ns: string, changes: Change[], since?: number): Promise<Written | undefined> {
+  private async recordAll(changes: Change[]): Promise<Written | undefined> {
+    const { client, catalog, as } = this;
     let last;
     for (const change of changes) {
       // Its numbers come from the policy that was just read.
-      last = await (since === undefined
-        ? this.client.change(ns, change, { ...this.as, era: this.client.knownEra(ns) })
-        : this.client.copy(ns, change, this.as, since));
+      last = await client.changeAlone(catalog, change, { ...as, era: client.knownEra(catalog) });
       if (last.outcome !== "saved") break;
     }
     return last;
   }
 
   /** Returns an error if listings may have been trimmed. */
-  private async inEach(asked: Asked): Promise<ReadError | undefined> {
-    const [{ sweeper }, rights, isBan] = [this, await this.rights(), !asked.roles];
+  private async inEach(given: Asked): Promise<ReadError | undefined> {
+    const [{ sweeper }, rights, isBan] = [this, await this.sweeper.rights(), !given.roles];
+    const asked = { ...given, began: rights.catalog.place };
     const { listings, trimmed } = await sweeper.listings();
+    // A catalog from before 0.7.0 gets its mark here, and a failure of that must stop no ban.
+    if (listings.some(({ isForeign }) => !isForeign))
+      await sweeper.mark(rights.catalog).catch(() => undefined);
     await inEach(listings, async (listing) => {
       const [{ ns }, lot] = [listing, await sweeper.historyIfAny(listing.ns)];
       if (lot?.isDeleted) return;
@@ -186,26 +191,28 @@ export class App {
     return trimmed;
   }
 
-  private async complete(
-    ns: string,
-    lot: History,
-    rights: Rights,
-    asked: Asked,
-    overtaken = -1,
-  ): Promise<void> {
-    // This sweep's own copy of a withdrawal may have landed on a grant that a later sweep has made.
-    if (knowsLess(rights.catalog, lot)) rights = await this.rights();
-    const changes = lot.isDeleted ? [] : rights.missing(lot, this.as.key.public, asked);
-    const fall = changes.findIndex(needsNewPlan);
-    if (fall >= 0) changes.length = fall + 1;
-    const written = await this.sendAll(ns, changes, lot.lastWithdrawal);
-    const refusal = written?.outcome === "refused" && written.reason;
-    if (!written || refusal === "deleted") return;
-    // A withdrawal has come meanwhile, unless the policy showed none when a node last said so.
-    if (isWithdrawn(written) && overtaken < lot.lastWithdrawal)
-      return this.complete(ns, await this.sweeper.history(ns), rights, asked, lot.lastWithdrawal);
-    // A key has been revoked meanwhile, and the next round leaves it out.
-    if (refusal !== "names_revoked_key") savedIn(ns, written);
-    if (refusal || fall >= 0) return this.complete(ns, await this.sweeper.history(ns), rights, asked);
+  /** `rights` may be out of date, so they only decide that nothing is missing. */
+  private async complete(ns: string, lot: History, rights: Rights, asked: Asked): Promise<void> {
+    const [{ sweeper }, me] = [this, this.as.key.public];
+    for (let plansLeft = PLANS; !lot.isDeleted;) {
+      let changes = rights.missing(lot, me, asked);
+      const known = rights;
+      if (changes.length > 0) rights = await sweeper.rights();
+      if (rights !== known) changes = rights.missing(lot, me, asked);
+      const firstStage = changes.findIndex(needsNewPlan) + 1;
+      const steps = changes.slice(0, firstStage || Infinity).map((change) => ({
+        change,
+        id: change.kind === "set_recovery" ? rights.missingRecoveryCopy(lot) : undefined,
+      }));
+      const written = await sweeper.sendAll(ns, steps, lot);
+      if (!written || (written.outcome === "refused" && written.reason === "deleted")) return;
+      if (!mayBeOvertaken(written) || plansLeft-- === 0) savedIn(ns, written);
+      // A leader of 0.6.0 holds nothing back, and none holds back what only an admin has overtaken.
+      const planned = rights;
+      if (written.outcome === "saved" && !firstStage && (rights = await sweeper.rights()) === planned) return;
+      const before = lot.place.seq;
+      lot = await sweeper.history(ns);
+      if (lot.place.seq === before) savedIn(ns, written);
+    }
   }
 }

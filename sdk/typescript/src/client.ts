@@ -1,6 +1,7 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
 import { Catalog, type Source } from "./app-catalog.js";
+import { mayNeedSweep, sweepAfter } from "./app-marks.js";
 import { AppReader, type Rules } from "./app-reader.js";
 import { Looks } from "./app-starts.js";
 import { App } from "./app.js";
@@ -272,7 +273,7 @@ export class Client {
     const steps = await resumption(this.id(ns), policy, open, readLost);
     for (const [at, step] of steps.entries()) {
       const expectSeq = at === 0 ? options.expectSeq : undefined;
-      const written = await this.change(ns, step, { ...options, expectSeq, era: policy.era });
+      const written = await this.changeAlone(ns, step, { ...options, expectSeq, era: policy.era });
       if (at === steps.length - 1 && step.kind === "resume" && step.open === open) return written;
       // Its bytes would pass for those of the whole.
       if (written.outcome !== "saved") return { ...written, write: undefined };
@@ -383,8 +384,29 @@ export class Client {
     return new Writer((action, id) => gatherer.write(action, id), invitationOf(options), gatherer);
   }
 
-  /** Makes any change of policy, such as `{kind: "set_public", public: true}` or `{kind: "close"}`. */
+  /**
+   * Makes any change of policy, such as `{kind: "set_public", public: true}` or `{kind: "close"}`.
+   * A ban, withdrawal or change of recovery keys in an app's catalog is followed by the app's `sync`. If that fails,
+   * the outcome is `not_yet` or `unknown` though the catalog has the change, and a repeat goes on with it.
+   */
   change(ns: string, given: ChangeAt, options: WriteOptions = {}): Promise<Written> {
+    return this.swept(ns, this.changeAlone(ns, given, options), plainChange(this.id(ns), given)[0], options);
+  }
+
+  private swept(
+    ns: string,
+    writing: Promise<Written>,
+    asked: Change,
+    options: WriteOptions,
+  ): Promise<Written> {
+    const as = { key: [this.signer(options)].flat()[0]!, timeoutMs: options.timeoutMs };
+    if (this.id(ns) === this.network || !mayNeedSweep(asked, as.key.public)) return writing;
+    const change = structuredClone(asked);
+    return writing.then((written) => sweepAfter(this, this.id(ns), change, as, written));
+  }
+
+  /** @internal As `change`, in one namespace even if that is a catalog. */
+  changeAlone(ns: string, given: ChangeAt, options: WriteOptions): Promise<Written> {
     only(options, ...WRITE);
     const [change, point] = plainChange(this.id(ns), given);
     onlyFields(change);
@@ -445,12 +467,10 @@ export class Client {
     return this.withdraw(ns, this.signer(options).public, options);
   }
 
-  /** @internal A change that follows from a policy which was just read, and whose last withdrawal is entry `since`. */
-  copy(ns: string, change: Change, options: WriteOptions, since: number): Promise<Written> {
-    const known = { ...options, era: this.knownEra(ns) };
-    return isGrant(change)
-      ? this.send(ns, { kind: "change", change }, { ...known, since })
-      : this.change(ns, change, known);
+  /** @internal A change that follows from a policy which was just read. */
+  copy(ns: string, change: Change, options: WriteOptions & Since): Promise<Written> {
+    const era = change.kind === "recover" ? undefined : this.knownEra(ns);
+    return this.send(ns, { kind: "change", change }, { ...options, era });
   }
 
   private give(
@@ -718,7 +738,15 @@ export class Client {
     return reader;
   }
 
-  private async wholePolicy(ns: string, options: AccessOptions): Promise<Policy> {
+  /** @internal What a namespace's policy entries hash to now. */
+  async policyHash(ns: string, options: AccessOptions): Promise<string> {
+    const query = { kind: "read", from: 1, limit: 0 } as const;
+    return (await this.session.queries.ask(ns, query, this.access(options), this.timeout(options))).head
+      .policyHash;
+  }
+
+  /** @internal */
+  async wholePolicy(ns: string, options: AccessOptions): Promise<Policy> {
     const id = this.id(ns);
     const policy = await fetchPolicy(this.session.queries, id, this.access(options), this.timeout(options));
     if (policy.size === 0) throw new ReadError("no_namespace", id);
@@ -774,8 +802,8 @@ export class Client {
     return this.session.writes.draft(id, draft, this.timeout(options));
   }
 
-  /** Sends a write that expects a number which no log reaches, past the outbox. */
-  private question(ns: string, action: Action, options: WriteOptions, expectSeq: number): Promise<Written> {
+  /** @internal Sends a write that expects a number which no log reaches, past the outbox. */
+  question(ns: string, action: Action, options: WriteOptions, expectSeq: number): Promise<Written> {
     const draft = { ...this.terms(ns, options), expectSeq, action, isFleeting: true };
     return this.session.writes.draft(ns, draft, this.timeout(options));
   }
@@ -790,16 +818,18 @@ export class Client {
     checkPublic(given);
     // Repeats would take room in the policy, and make a revocation count as a flood.
     const all = [...new Set(given.map(parseKey))];
-    const changes = [];
+    const [changes, whole] = [[] as Change[], change([...all])];
     do changes.push(change(all.splice(0, LIMITS.keysPerChange)));
     while (all.length > 0);
-    if (changes.length === 1) return this.send(ns, { kind: "change", change: changes[0]! }, options);
+    if (changes.length === 1)
+      return this.swept(ns, this.send(ns, { kind: "change", change: whole }, options), whole, options);
     if (options.expectSeq !== undefined)
       throw new TypeError(
         `\`expectSeq\` is for one entry, which holds ${LIMITS.keysPerChange} keys: give fewer`,
       );
     const id = this.id(ns);
-    return this.session.parts.draft(id, changes, this.terms(id, options), this.timeout(options));
+    const writing = this.session.parts.draft(id, changes, this.terms(id, options), this.timeout(options));
+    return this.swept(ns, writing, whole, options);
   }
 }
 

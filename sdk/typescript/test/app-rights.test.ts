@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { handingOver } from "../src/app-handover.js";
 import { History } from "../src/app-history.js";
 import { NOTHING_NEW, Rights } from "../src/app-rights.js";
 import { decode, encode, Input } from "../src/format/codec.js";
@@ -20,6 +21,7 @@ interface Life {
       grants_fall: boolean;
       withdrawn?: Record<string, Role[]>;
     } | null;
+    handover?: { owners: string[]; keeps_recovery: boolean };
     changes: string[];
   }[];
 }
@@ -33,7 +35,7 @@ function comparable(changes: Change[]) {
 test("a namespace lacks the same changes as in the vectors", () => {
   const file = new URL("../../../../vectors/apps.json", import.meta.url);
   for (const { logs, cases } of JSON.parse(readFileSync(file, "utf8")) as Life[])
-    for (const { log, time: now, key, asked, changes } of cases) {
+    for (const { log, time: now, key, asked, handover, changes } of cases) {
       const entries = (log: number) =>
         logs[log]!.map(
           ({ time, bytes }, at) => new Entry(bytes.slice(0, 64), at + 1, time, new Input(hexToBytes(bytes))),
@@ -50,11 +52,13 @@ test("a namespace lacks the same changes as in the vectors", () => {
           roles: Object.values(asked.withdrawn)[0]!,
         },
       };
-      const found = !change
-        ? rights.missing(lot, key, NOTHING_NEW)
-        : log === 0
-          ? rights.unrecorded(key, change)
-          : rights.missing(lot, key, change);
+      const found = handover
+        ? handingOver(rights, lot, key, { threshold: 1, keys: handover.owners }, handover.keeps_recovery)
+        : !change
+          ? rights.missing(lot, key, NOTHING_NEW)
+          : log === 0
+            ? rights.unrecorded(key, change)
+            : rights.missing(lot, key, change);
       assert.deepEqual(comparable(found), comparable(changes.map((hex) => decode(Change, hexToBytes(hex)))));
     }
 });

@@ -115,7 +115,8 @@ test("neither a sync nor a repeated rotation passes over a lot that lacks what i
   saved(await bus.grant(sold, house, { role: "reader" }));
   saved(await bus.change(sold, toBuyer));
   await app.sync();
-  saved(await bus.revoke(app.catalog, cheat.public));
+  t.mock.method(console, "warn", () => {});
+  assert.equal((await bus.revoke(app.catalog, cheat.public)).outcome, "not_yet");
   await assert.rejects(app.sync(), new RegExp(sold));
 
   await app.create("kept");

@@ -60,8 +60,8 @@ export async function texts(reader: Reader | Promise<Reader>, count = Infinity):
 export const numbers = (count: number): string[] => Array.from({ length: count }, (_, at) => String(at));
 
 export interface Meddler {
-  /** What to pass on in place of each message. `answer` speaks to the client in the node's name. */
-  request?(request: Request, answer: (reply: Reply) => void): Request[];
+  /** What to pass on in place of each message. `answer` speaks to the client in the node's name, and `pass` passes one on later. */
+  request?(request: Request, answer: (reply: Reply) => void, pass?: (request: Request) => void): Request[];
   reply?(reply: Reply): Reply[];
 }
 
@@ -79,7 +79,8 @@ export async function gateway(t: TestContext, meddler: Meddler): Promise<string>
   server.on("connection", (near) => {
     const far = new WebSocket(`${dev.urls[0]}/v1/socket`);
     const answer = (reply: Reply) => near.send(encode(Reply, reply));
-    relay(near, far, Request, (request) => meddler.request?.(request, answer) ?? [request]);
+    const pass = (request: Request) => far.send(encode(Request, request));
+    relay(near, far, Request, (request) => meddler.request?.(request, answer, pass) ?? [request]);
     relay(far, near, Reply, (reply) => meddler.reply?.(reply) ?? [reply]);
   });
   t.after(() => server.close());

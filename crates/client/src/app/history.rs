@@ -1,11 +1,13 @@
 //! A namespace's policy, with the parts of its past that an app's rights depend on.
 
 use super::CatalogOwners;
+use super::withdrawals::Roles;
 use keelway_format::{
-    Change, Entry, Era, Grants, Hash, NsId, Original, PublicKey, Role, Seq, Setting, Signers, Time,
+    Change, Entry, Era, Grants, Hash, NsId, Original, PublicKey, Reading, Role, Seq, Setting, Signers, Time,
+    WriteId,
 };
 use keelway_log::Policy;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
@@ -80,16 +82,25 @@ pub(crate) struct History {
     pub withdrawn: HashMap<PublicKey, Vec<Withdrawn>>,
     /// The number of the last withdrawal, or 0.
     pub last_withdrawal: Seq,
-    /// Every key that has ever been an owner or an admin.
+    /// The number of the owners' last change.
+    pub last_by_owners: Seq,
+    /// Every key that has ever been an owner, or has been an admin with no withdrawal of that since.
     pub governors: HashSet<PublicKey>,
-    /// Those of them that have been owners.
+    /// The admins whose rank a withdrawal has ended.
+    pub demoted: HashSet<PublicKey>,
     pub ever_owners: HashSet<PublicKey>,
+    /// The entry by which each key last ceased to be an owner.
+    pub left_at: HashMap<PublicKey, Seq>,
+    /// The entries that made a key an owner.
+    joinings: Vec<Seq>,
     /// The number of the entry that gave it its present owners.
     pub owned_since: Seq,
     /// Every recovery commitment that it has had.
     pub commitments: HashSet<Hash>,
-    /// Whether an entry has said which app's invitations count here, if any.
-    pub names_app: bool,
+    /// Each entry that has changed it.
+    pub recovery_changes: Vec<Place>,
+    /// The last entry that has said which app's invitations count here, or 0.
+    pub app_set_at: Seq,
 }
 
 impl History {
@@ -97,7 +108,9 @@ impl History {
     pub fn new(entries: Vec<Entry>) -> Option<Self> {
         let (mut given, mut app_given) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
         let (mut revoked, mut governors) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
-        let (mut policy, mut names_app, mut owned_since) = (None::<Box<Policy>>, false, 1);
+        let (mut policy, mut app_set_at, mut owned_since) = (None::<Box<Policy>>, 0, 1);
+        let (mut demoted, mut left_at, mut joinings) = (HashSet::new(), HashMap::new(), vec![1]);
+        let (mut recovery_changes, mut last_by_owners) = (Vec::new(), 1);
         let (mut ever_owners, mut commitments) = (HashSet::new(), HashSet::new());
         let (mut withdrawn, mut last_withdrawal) = (HashMap::<_, Vec<_>>::new(), 0);
         for &Entry { seq, ref write, .. } in &entries {
@@ -118,8 +131,16 @@ impl History {
                 }
             };
             for change in write.body.action.changes() {
+                last_by_owners = if rank == Rank::Owner { seq } else { last_by_owners };
                 match change {
-                    Change::SetOwners(_) | Change::Recover(_) => owned_since = seq,
+                    Change::SetOwners(new) | Change::Recover(new) => {
+                        let former = &policy.as_ref()?.owners().keys;
+                        left_at.extend(
+                            former.iter().filter(|key| !new.keys.contains(key)).map(|key| (*key, seq)),
+                        );
+                        joinings.extend(new.keys.iter().any(|key| !former.contains(key)).then_some(seq));
+                        owned_since = seq;
+                    }
                     Change::AppGrant { roles, keys } => note(&mut app_given, keys, roles),
                     Change::SetOverseers { keys, .. } => governors.extend(keys),
                     Change::Revoke { keys, grants } => {
@@ -137,15 +158,24 @@ impl History {
                         let all = roles.iter().map(|&role| Withdrawn { place, role, issuer, rank, copy_of });
                         keys.iter().for_each(|key| withdrawn.entry(*key).or_default().extend(all.clone()));
                         last_withdrawal = seq;
+                        if roles.contains(&Role::Admin) {
+                            demoted.extend(keys.iter().filter(|key| governors.remove(*key)));
+                        }
                     }
                     _ => note(&mut given, change.granted_keys(), change.roles()),
                 }
                 if change.roles().contains(&Role::Admin) {
                     governors.extend(change.granted_keys());
                 }
-                names_app |= change.settings().iter().any(|setting| matches!(setting, Setting::App(_)));
+                if change.settings().iter().any(|setting| matches!(setting, Setting::App(_))) {
+                    app_set_at = seq;
+                }
             }
+            let held = policy.as_ref().and_then(|policy| policy.recovery());
             Policy::fold(&mut policy, write, seq);
+            if policy.as_ref()?.recovery() != held {
+                recovery_changes.push((policy.as_ref()?.era(), seq));
+            }
             ever_owners.extend(&policy.as_ref()?.owners().keys);
             commitments.extend(policy.as_ref()?.recovery());
         }
@@ -158,11 +188,16 @@ impl History {
             revoked,
             withdrawn,
             last_withdrawal,
+            last_by_owners,
             governors,
+            demoted,
             ever_owners,
+            left_at,
+            joinings,
             owned_since,
             commitments,
-            names_app,
+            recovery_changes,
+            app_set_at,
         })
     }
 
@@ -180,6 +215,39 @@ impl History {
             1 => self.ever_owners.contains(key),
             _ => CatalogOwners::at(seq, &self.entries).includes(key),
         }
+    }
+
+    /// Whether a key has ceased to be an owner after entry `seq`.
+    pub fn has_left_since(&self, key: &PublicKey, seq: Seq) -> bool {
+        self.left_at.get(key).is_some_and(|left| seq < *left)
+    }
+
+    /// The last entry that made a key an owner while this key was one, or before.
+    pub fn last_joining(&self, key: &PublicKey) -> Seq {
+        let left = self.left_at.get(key).filter(|_| !self.policy.is_owner(key));
+        self.joinings.iter().copied().rfind(|seq| left.is_none_or(|left| seq < left)).unwrap_or(1)
+    }
+
+    /// Those of these keys' roles that are `wanted`.
+    pub fn roles_of<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a PublicKey>,
+        wanted: impl Fn(&PublicKey, Role) -> bool,
+    ) -> Roles {
+        let roles = |key| {
+            BTreeSet::from_iter(
+                self.policy.rights(key).map(|right| right.role).filter(|role| wanted(key, *role)),
+            )
+        };
+        keys.map(|key| (*key, roles(key))).filter(|(_, roles)| !roles.is_empty()).collect()
+    }
+
+    /// Whether some key's policy entry has this name.
+    pub fn has_named(&self, text: &str) -> bool {
+        let WriteId::Named { name: wanted, .. } = WriteId::from_text(text, Time(0)) else { return false };
+        self.entries
+            .iter()
+            .any(|entry| matches!(entry.write.body.id, WriteId::Named { name, .. } if name == wanted))
     }
 
     /// The last policy entry up to this number.
@@ -215,6 +283,11 @@ impl History {
     /// That of its last policy entry.
     pub fn place(&self) -> Place {
         (self.policy.era(), self.entries.last().map_or(0, |last| last.seq))
+    }
+
+    pub fn reading(&self) -> Reading {
+        let (era, seq) = self.place();
+        Reading { era, seq }
     }
 
     /// The first revocation that made some of this key's grants fall.

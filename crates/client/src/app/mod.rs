@@ -5,10 +5,15 @@
 //!
 //! A creation lists its namespace and then reads the rights. A change of rights goes into the catalog and then reads
 //! the list. The catalog orders the two, so whichever comes second sees the other, and no namespace is missed.
+//!
+//! Sweeps may overlap, and be paused at any point. So each plans from a namespace and a catalog that it has read in
+//! that order, and its writes name that reading of the namespace. A later sweep's copy there holds them back.
 
 mod handover;
 mod history;
+mod leftovers;
 mod listing;
+mod marks;
 mod rights;
 mod sweep;
 #[cfg(test)]
@@ -25,7 +30,7 @@ use crate::Client;
 pub(crate) use history::{History, Rank};
 use keelway_format::{
     Action, Body, Certified, Change, Entry, FirstPolicy, Hash, Head, Invitation, NotYet, NsId, PublicKey,
-    Refusal, SecretKey, Seq, Setting, Signature, Signers, Time, Write, WriteId,
+    Reading, Refusal, SecretKey, Seq, Signature, Signers, Time, Write, WriteId,
 };
 use keelway_protocol::{Access, Draft, Outcome, Read, ReadError, Start, Written};
 use rights::Rights;
@@ -118,6 +123,8 @@ pub struct App {
     /// With the hash of the policy entries that they come from.
     rights: Shared<(Hash, Arc<Rights>)>,
     policies: Semaphore,
+    /// The catalog's last setting of an app before this handle marked it.
+    marked_after: Mutex<Option<Seq>>,
 }
 
 impl Client {
@@ -125,7 +132,8 @@ impl Client {
     pub fn app(&self, catalog: NsId, key: &SecretKey) -> App {
         let (client, key, policies) =
             (self.clone(), Arc::new(key.clone()), Semaphore::new(POLICIES_IN_FLIGHT));
-        App { client, catalog, key, trimmed: Shared::new(), rights: Shared::new(), policies }
+        let (trimmed, rights, marked_after) = (Shared::new(), Shared::new(), Mutex::new(None));
+        App { client, catalog, key, trimmed, rights, policies, marked_after }
     }
 }
 
@@ -154,11 +162,6 @@ impl App {
     pub async fn list(&self, ns: NsId, name: &str) -> Result<Listed, AppError> {
         let ((rights, trimmed), signer) =
             (futures::try_join!(self.rights_as_owner(), self.trimmed())?, self.key.public());
-        // Another app lists this catalog, and its guests must not read or write here.
-        if rights.catalog.policy.app().is_some() && rights.catalog.rank(&signer) == Rank::Owner {
-            let no_guests = self.draft(self.catalog, Change::set([Setting::App(None)]));
-            saved(self.catalog, self.client.send(no_guests).await)?;
-        }
         let draft = Draft::shared(self.catalog, self.key.clone(), Action::data(Listing::payload(ns, name)));
         let mut last = None;
         loop {
@@ -170,6 +173,7 @@ impl App {
                 Outcome::Saved(at) if !rights.catalog.owned_at(&signer, at) => last = Some(at),
                 _ => {
                     let (seq, era) = (saved(self.catalog, written)?, rights.catalog.policy.era());
+                    self.mark(&rights).await?;
                     return Ok(Listed { ns, name: name.into(), seq, era, signer });
                 }
             }
@@ -197,19 +201,17 @@ impl App {
         if ns == self.catalog {
             return Ok(next);
         }
-        let mut since = 0;
-        for change in rights.missing(&self.new_history(), &self.key.public(), &asked) {
+        let (lot, mut since) = (self.new_history(), 0);
+        for change in rights.missing(&lot, &self.key.public(), &asked) {
             since = if matches!(change, Change::Withdraw { .. }) { next } else { since };
-            let draft = self.copy(ns, change, Some(since)).expect_seq(next);
+            let id = change.recovery().and_then(|_| rights.missing_recovery_copy(&lot));
+            let draft = Draft { id, ..self.copy(ns, change, Some(since)).expect_seq(next) };
             let written = self.client.send(draft).await;
-            if let Outcome::Refused(Refusal::SeqPassed { .. } | Refusal::NamesRevokedKey { .. }) =
-                written.outcome
+            if let Outcome::Refused(
+                Refusal::SeqPassed { .. } | Refusal::NamesRevokedKey { .. } | Refusal::Conflict { .. },
+            ) = written.outcome
             {
-                return Sweep { app: self, asked: &asked, rights }
-                    .complete(ns, None)
-                    .await?
-                    .saved(ns)
-                    .map(|()| next);
+                return Sweep::new(self, rights, &asked).complete(ns, None).await?.saved(ns).map(|()| next);
             }
             next = saved(ns, written)? + 1;
         }
@@ -279,6 +281,32 @@ impl App {
     fn copy(&self, ns: NsId, change: Change, since: Option<Seq>) -> Draft {
         let since = change.gives().and(since);
         Draft { since, ..self.draft(ns, change) }.in_era(self.client.trust().era(ns))
+    }
+
+    /// Sends each once the one before is saved, and gives the first that is not, or else the last. All but grants and
+    /// bans name the `reading` that they were planned from. One whose name is taken goes without.
+    async fn send_all(&self, drafts: Vec<Draft>, mut reading: Option<Reading>) -> Option<Written> {
+        let mut last = None;
+        for draft in drafts {
+            let is_ordered = |one: &Change| one.gives().is_none() && !matches!(one, Change::Revoke { .. });
+            let named = reading.as_mut().filter(|_| draft.action.changes().iter().all(is_ordered));
+            let draft = Draft { reading: named.as_deref().copied(), ..draft };
+            let unnamed = draft.id.is_some().then(|| Draft { id: None, ..draft.clone() });
+            let mut written = self.client.send(draft).await;
+            let is_taken = match (written.outcome, &named) {
+                (Outcome::Saved(at), Some(reading)) => at <= reading.seq,
+                (outcome, _) => matches!(outcome, Outcome::Refused(Refusal::Conflict { .. })),
+            };
+            if let Some(unnamed) = unnamed.filter(|_| is_taken) {
+                written = self.client.send(unnamed).await;
+            }
+            match (last.insert(written).saved(), named) {
+                (Err(_), _) => break,
+                (Ok(at), Some(reading)) => reading.seq = at,
+                (Ok(_), None) => {}
+            }
+        }
+        last
     }
 
     fn draft(&self, ns: NsId, change: Change) -> Draft {

@@ -1,7 +1,7 @@
 //! An app's roles and bans, and the changes that one of its namespaces lacks. It is pure, and
 //! `vectors/apps.json` holds the TypeScript client to the same answers.
 
-use super::history::{Given, History, Rank, Revoked};
+use super::history::{Given, History, Place, Rank, Revoked};
 use super::withdrawals::Roles;
 use keelway_format::{Change, Grants, PublicKey, Role, Seq, Setting, Time, limits};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +19,8 @@ pub struct AppChange {
     pub(super) is_sync: bool,
     /// A withdrawal has only this.
     pub(super) withdrawn: Roles,
+    /// How far the catalog had come when its sweep began. A grant gives nothing that a later entry has withdrawn.
+    pub(super) began: Option<Place>,
 }
 
 impl AppChange {
@@ -86,7 +88,7 @@ pub(super) struct Rights {
 }
 
 impl Rights {
-    fn all_given(&self, key: &PublicKey) -> impl Iterator<Item = &Given> {
+    pub(super) fn all_given(&self, key: &PublicKey) -> impl Iterator<Item = &Given> {
         self.catalog.app_given.get(key).into_iter().flatten()
     }
 
@@ -99,26 +101,32 @@ impl Rights {
         self.catalog.revocations(key).filter(move |ban| ban.rank >= least && self.counts(key, ban))
     }
 
+    pub(super) fn is_banned(&self, key: &PublicKey) -> bool {
+        self.bans(key, Rank::None).next().is_some()
+    }
+
     /// Whoever copies a revocation lends it its own rank. So it is a ban only if its signer outranks the key in the app.
     fn counts(&self, key: &PublicKey, ban: &Revoked) -> bool {
-        let had = |key: &PublicKey, least| {
-            self.all_given(key).any(|given| given.role >= least && given.seq < ban.seq)
+        let has_invited = |key: PublicKey| {
+            self.all_given(&key).any(|given| given.role >= Role::Inviter && given.seq < ban.seq)
         };
         match ban.rank {
             Rank::Owner => true,
-            Rank::Admin => !self.was_admin(key, ban.seq),
-            _ => ban.issuer.is_some_and(|issuer| had(&issuer, Role::Inviter)) && !had(key, Role::Reader),
+            Rank::Admin => self.roles_before(key, ban.seq).all(|role| role != Role::Admin),
+            _ => ban.issuer.is_some_and(has_invited) && self.roles_before(key, ban.seq).next().is_none(),
         }
     }
 
-    /// Whether a key was an admin of the app just before the catalog's entry `at`.
-    fn was_admin(&self, key: &PublicKey, at: Seq) -> bool {
-        self.all_given(key).any(|given| {
+    /// A key's roles in the app just before the catalog's entry `at`.
+    fn roles_before(&self, key: &PublicKey, at: Seq) -> impl Iterator<Item = Role> {
+        let stood = move |given: &&Given| {
             let mut bans = given.issuer.iter().flat_map(|issuer| self.catalog.revocations(issuer));
-            given.role == Role::Admin
-                && given.seq < at
+            let mut withdrawals = self.catalog.withdrawals(key, given.role);
+            given.seq < at
                 && !bans.any(|ban| ban.seq < at && ban.trusted < given.seq)
-        })
+                && !withdrawals.any(|one| one.rank == Rank::Owner && (given.seq..at).contains(&one.place.1))
+        };
+        self.all_given(key).filter(stood).map(|given| given.role)
     }
 
     /// Whether the catalog might take this change from `me`, though it would not count for the app.
@@ -168,12 +176,10 @@ impl Rights {
             .is_some_and(|until| until < given.seq)
     }
 
-    /// An owner makes itself an inviter only so that its invitations count, which ends with its ownership.
+    /// An owner's roles end with its ownership.
     pub(super) fn standing(&self, key: &PublicKey) -> impl Iterator<Item = &Given> {
-        let has_lapsed = |given: &Given| {
-            given.role == Role::Inviter && given.issuer == Some(*key) && !self.catalog.policy.is_owner(key)
-        };
-        self.unwithdrawn(key).filter(move |given| !self.has_fallen(given) && !has_lapsed(given))
+        self.unwithdrawn(key)
+            .filter(move |given| !self.has_fallen(given) && !self.catalog.has_left_since(key, given.seq))
     }
 
     /// The ban of the first key that a grant names in vain.
@@ -218,10 +224,14 @@ impl Rights {
             Rank::Owner => !lot.policy.is_owner(key),
             _ => rank == Rank::Admin && !lot.governors.contains(key),
         };
+        let is_allowed = |key: &PublicKey, trusted: Seq| {
+            may_ban(key) && (rank == Rank::Owner || trusted == Seq::MAX || !lot.demoted.contains(key))
+        };
         let banned = self.banned(asked);
         let mut bans = self.missing_bans(lot, &banned);
-        bans.retain(|key, _| may_ban(key) || asked.is_sync || banned.contains_key(key));
-        let (allowed, beyond): (Vec<_>, Vec<_>) = bans.into_iter().partition(|(key, _)| may_ban(key));
+        bans.retain(|key, trusted| is_allowed(key, *trusted) || asked.is_sync || banned.contains_key(key));
+        let (allowed, beyond): (Vec<_>, Vec<_>) =
+            bans.into_iter().partition(|(key, trusted)| is_allowed(key, *trusted));
         let barred = BTreeSet::from_iter(allowed.iter().map(|(key, _)| *key));
 
         let copies = rank == Rank::Owner || (rank >= Rank::Admin && self.catalog.policy.is_owner(me));
@@ -238,22 +248,23 @@ impl Rights {
             of_app.filter(|(key, role)| rank > Rank::from(*role) && !self.has_had(lot, me, key, *role));
         // An owner's grant is in the catalog, where a withdrawal may have followed it.
         let is_recorded = self.catalog.rank(me) == Rank::Owner;
-        let granted = asked.granted().filter(|(key, role)| !(is_recorded && self.has_withdrawn(key, *role)));
+        let is_overtaken = |key, role| {
+            (is_recorded || asked.began.is_some_and(|began| Some(began) < self.withdrawal(key, role)))
+                && self.has_withdrawn(key, role)
+        };
+        let granted = asked.granted().filter(|(key, role)| !is_overtaken(key, *role));
         for (key, role) in of_app.chain(granted) {
             let lasts = |given: &Given| {
                 given.issuer.is_none_or(|issuer| issuer == *me || lot.policy.is_owner(&issuer))
             };
-            let is_barred = barred.contains(key)
-                || lot.revoked.contains_key(key)
-                || self.trusted(key, Rank::None).is_some()
-                || self.is_behind(lot, me, key, role);
+            let is_barred = barred.contains(key) || lot.revoked.contains_key(key) || self.is_banned(key);
             if !is_barred && !lot.given(key, role).any(|given| lasts(given) && lot.stands(key, given)) {
                 roles.entry(*key).or_default().insert(role);
             }
         }
 
         let invites = || self.catalog.app_given.values().flatten().any(|given| given.role >= Role::Inviter);
-        let takes_guests = copies && !lot.names_app && lot.app_given.is_empty() && invites();
+        let takes_guests = copies && lot.app_set_at == 0 && lot.app_given.is_empty() && invites();
         let mut changes = revocations(lot, allowed.into_iter());
         let [withdrawals, withdrawals_beyond] = self.missing_withdrawals(lot, me, asked, may_ban);
         changes.extend(withdrawals);
@@ -274,6 +285,15 @@ impl Rights {
         held.is_some() && held != self.catalog.policy.recovery()
     }
 
+    /// The name for a namespace's copy of the catalog's last change of recovery keys, if it lacks that copy.
+    ///
+    /// A paused sweep may still be about to write an earlier commitment. So once there has been one, a namespace
+    /// gets the copy even if its commitment is right, which holds back that write.
+    pub fn missing_recovery_copy(&self, lot: &History) -> Option<String> {
+        let [_, .., (era, seq)] = self.catalog.recovery_changes[..] else { return None };
+        Some(format!("app/recovery/{}/{era}/{seq}", self.catalog.ns())).filter(|name| !lot.has_named(name))
+    }
+
     /// The end of an oversight, the catalog's recovery commitment, and its other owners if each of them signs alone.
     /// A namespace keeps the owners that it was given by hand, and a commitment of its own while the catalog has none.
     fn missing_ownership(&self, lot: &History, me: &PublicKey) -> impl Iterator<Item = Change> {
@@ -283,11 +303,12 @@ impl Rights {
         let lacks_owners = owners.threshold == 1
             && catalog.is_owner(me)
             && lot.ever_owners.len() == 1
+            && lot.owned_since == 1
             && lot.policy.owners() != owners
             && owners.keys.iter().all(|key| !lot.revoked.contains_key(key));
         let changes = [
             lot.policy.end_of_oversight(self.catalog.ns()),
-            (due != held).then_some(Change::SetRecovery(due)),
+            (due != held || self.missing_recovery_copy(lot).is_some()).then_some(Change::SetRecovery(due)),
             lacks_owners.then(|| Change::SetOwners(owners.clone())),
         ];
         changes.into_iter().flatten()
@@ -308,7 +329,10 @@ impl Rights {
                 false if lot.policy.rights(key).all(|right| has_banned(right.issuer)) => Rank::Inviter,
                 false => Rank::Admin,
             };
-            Some(match self.trusted(key, least)? {
+            let trusted = self.trusted(key, least)?;
+            // What a demoted admin has granted is as safe from other admins as it was.
+            let is_safe = lot.demoted.contains(key);
+            Some(match if is_safe { self.trusted(key, Rank::Owner).unwrap_or(Seq::MAX) } else { trusted } {
                 Seq::MAX => (key, FOR_EVER),
                 seq => (key, self.catalog.entry(seq).map_or(Time(0), |entry| entry.time)),
             })

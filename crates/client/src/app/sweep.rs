@@ -4,22 +4,27 @@ use super::history::History;
 use super::rights::{AppChange, Rights, makes_grants_fall, needs_new_plan};
 use super::{App, AppError, Listed, Listing, not_entitled, saved};
 use futures::{StreamExt, TryStreamExt};
-use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Refusal, Role, Seq, Time};
+use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Reading, Refusal, Role, Seq, Time};
 use keelway_log::Eras;
-use keelway_protocol::{Outcome, ReadError, Written};
+use keelway_protocol::{Draft, Outcome, ReadError, Written};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use tokio::sync::OnceCell;
 
 const IN_FLIGHT: usize = 8192;
-/// Changes that name more keys keep their policy's turn, which bounds their memory.
+/// Policies and changes that name more keys keep their turn, which bounds their memory.
 const KEYS_WITHOUT_A_TURN: usize = 128;
+/// How often one namespace is planned again, if other entries keep overtaking the plan.
+pub(super) const PLANS: usize = 16;
 
-/// Brings listed namespaces up to the app's rights as they were when it began.
+/// Brings listed namespaces up to the app's rights as they were when it began, or later.
 #[derive(Debug)]
 pub struct Sweep<'a> {
     pub(super) app: &'a App,
     pub(super) rights: Arc<Rights>,
-    pub(super) asked: &'a AppChange,
+    asked: AppChange,
+    marked: OnceCell<()>,
+    is_resuming: bool,
 }
 
 /// What became of one listed namespace.
@@ -61,6 +66,15 @@ impl From<Written> for Swept {
             _ => Self::Written(written.into()),
         }
     }
+}
+
+/// Whether an entry that came after its plan can be why a write is not saved.
+pub(super) fn may_be_overtaken(written: &Written) -> bool {
+    matches!(
+        written.outcome,
+        Outcome::Refused(Refusal::NamesRevokedKey { .. })
+            | Outcome::NotYet(NotYet::Withdrawn { .. } | NotYet::NotEntitled)
+    )
 }
 
 fn earlier(history: &History, seq: Seq) -> Written {
@@ -150,7 +164,8 @@ impl App {
             }
             // The holders of the roles that fall are banned in a second round.
             let looks_again = last.is_none() && changes.iter().any(makes_grants_fall);
-            last = self.send_all(self.catalog, changes, None).await.or(last);
+            let drafts = changes.into_iter().map(|change| self.copy(self.catalog, change, None));
+            last = self.send_all(drafts.collect(), None).await.or(last);
             if !(looks_again && last.as_ref().is_some_and(|last| last.saved().is_ok())) {
                 let written =
                     last.or_else(|| rights.recorded_at(change).map(|seq| earlier(&rights.catalog, seq)));
@@ -160,35 +175,35 @@ impl App {
     }
 
     /// The second step. It must begin before the listings are read.
-    pub async fn sweep<'a>(&'a self, asked: &'a AppChange) -> Result<Sweep<'a>, AppError> {
-        Ok(Sweep { app: self, rights: self.rights().await?, asked })
-    }
-
-    /// The first that is not saved, or else the last.
-    async fn send_all(&self, ns: NsId, changes: Vec<Change>, since: Option<Seq>) -> Option<Written> {
-        let mut last = None;
-        for change in changes {
-            if last.insert(self.client.send(self.copy(ns, change, since)).await).saved().is_err() {
-                break;
-            }
-        }
-        last
+    pub async fn sweep(&self, asked: &AppChange) -> Result<Sweep<'_>, AppError> {
+        Ok(Sweep::new(self, self.rights().await?, asked))
     }
 }
 
 /// What one namespace lacks.
 struct Plan<'a> {
-    changes: Vec<Change>,
+    drafts: Vec<Draft>,
     /// The result if that is nothing.
     otherwise: Swept,
     is_frozen: bool,
-    last_withdrawal: Seq,
+    /// The two readings that it follows from.
+    reading: Reading,
+    rights: Arc<Rights>,
     _turn: Option<tokio::sync::SemaphorePermit<'a>>,
 }
 
-impl Sweep<'_> {
+impl<'a> Sweep<'a> {
+    pub(super) fn new(app: &'a App, rights: Arc<Rights>, asked: &AppChange) -> Self {
+        let asked = AppChange { began: Some(rights.catalog.place()), ..asked.clone() };
+        Self { app, rights, asked, marked: OnceCell::new(), is_resuming: false }
+    }
+
     /// Gives a listed namespace the change that was asked for, and whatever else of the app's rights it lacks.
     pub async fn apply(&self, listing: &Listing) -> Result<Swept, AppError> {
+        // A catalog from before 0.7.0 gets its mark here, and a failure of that must stop no ban.
+        if !listing.is_foreign && !listing.is_trimmed {
+            self.marked.get_or_init(async || drop(self.app.mark(&self.rights).await)).await;
+        }
         self.complete(listing.ns, Some(listing)).await
     }
 
@@ -227,16 +242,17 @@ impl Sweep<'_> {
         let (App { client, key, .. }, ns) = (self.app, listing.ns);
         let resume =
             async |open| client.resume(ns, key, open).await.map_err(|error| AppError::Read(ns, error));
-        let (is_whole, is_frozen) = match self.plan(ns, Some(listing)).await? {
+        let sweep = Sweep { is_resuming: true, ..Sweep::new(self.app, self.rights.clone(), &self.asked) };
+        let (is_whole, is_frozen) = match sweep.plan(ns, Some(listing), self.rights.clone()).await? {
             Plan { otherwise: skipped @ Swept::Skipped(_), .. } => return Ok(skipped),
-            plan => (plan.changes.is_empty(), plan.is_frozen),
+            plan => (plan.drafts.is_empty(), plan.is_frozen),
         };
         let mut last = Swept::Settled;
         if !is_whole {
             if is_frozen && let Some(failed) = resume(false).await?.filter(|shut| shut.saved().is_err()) {
                 return Ok(failed.into());
             }
-            last = self.apply(listing).await?;
+            last = sweep.complete(ns, Some(listing)).await?;
             if matches!(&last, Swept::Written(written) if written.saved().is_err()) {
                 return Ok(last);
             }
@@ -246,9 +262,11 @@ impl Sweep<'_> {
 
     /// With no listing, the caller has put the namespace into the app.
     pub(super) async fn complete(&self, ns: NsId, listing: Option<&Listing>) -> Result<Swept, AppError> {
-        let (mut last, mut overtaken) = (None::<Written>, None);
+        let (mut last, mut rights, mut declined) =
+            (None::<Written>, self.rights.clone(), None::<(Reading, Written)>);
+        let mut plans_left = PLANS;
         loop {
-            let plan = match (self.plan(ns, listing).await, &last) {
+            let mut plan = match (self.plan(ns, listing, rights).await, &last) {
                 (Err(AppError::Read(_, ReadError::Timeout(why))), Some(last)) => {
                     return Ok(
                         Written { write: last.write.clone(), ..Written::bare(Outcome::Unknown(why)) }.into()
@@ -256,27 +274,49 @@ impl Sweep<'_> {
                 }
                 (plan, _) => plan?,
             };
-            let (mut changes, mut looks_again) = (plan.changes, false);
-            if let Some(at) = changes.iter().position(needs_new_plan) {
-                changes.truncate(at + 1);
-                looks_again = true;
+            if let Some((_, written)) = declined.take().filter(|(reading, _)| *reading == plan.reading) {
+                return Ok(written.into());
             }
-            let Some(written) = self.app.send_all(ns, changes, Some(plan.last_withdrawal)).await else {
+            let first_stage =
+                plan.drafts.iter().position(|draft| draft.action.changes().iter().any(needs_new_plan));
+            plan.drafts.truncate(first_stage.map_or(usize::MAX, |at| at + 1));
+            let Some(written) = self.app.send_all(plan.drafts, Some(plan.reading)).await else {
                 return Ok(match plan.otherwise {
                     Swept::Settled => last.map_or(Swept::Settled, Swept::from),
                     other => other,
                 });
             };
+            rights = plan.rights;
             match written.outcome {
-                // A key has been revoked meanwhile, and the next round leaves it out.
-                Outcome::Refused(Refusal::NamesRevokedKey { .. }) => {}
-                // The same for a withdrawal, unless the policy showed none when a node last said so.
-                Outcome::NotYet(NotYet::Withdrawn { .. })
-                    if overtaken.replace(plan.last_withdrawal) < Some(plan.last_withdrawal) => {}
-                Outcome::Saved(_) if looks_again => last = Some(written),
-                Outcome::Saved(_) if matches!(plan.otherwise, Swept::Skipped(_)) => return Ok(plan.otherwise),
+                Outcome::Saved(_) if first_stage.is_some() => last = Some(written),
+                Outcome::Saved(_) => {
+                    // A leader of 0.6.0 holds nothing back, and none holds back what only an admin has overtaken.
+                    let planned = std::mem::replace(&mut rights, self.present_rights().await?);
+                    if Arc::ptr_eq(&planned, &rights) {
+                        return Ok(if let Swept::Skipped(_) = plan.otherwise {
+                            plan.otherwise
+                        } else {
+                            written.into()
+                        });
+                    }
+                    last = Some(written);
+                }
+                _ if may_be_overtaken(&written) && plans_left > 0 => {
+                    (declined, plans_left) = (Some((plan.reading, written)), plans_left - 1);
+                }
                 _ => return Ok(written.into()),
             }
+        }
+    }
+
+    /// A key that has lost the catalog fails, unless it is resuming: the catalog's resumption may have repeated a
+    /// handover, which only this key can repeat in the namespaces.
+    async fn present_rights(&self) -> Result<Arc<Rights>, AppError> {
+        match self.app.rights().await {
+            Err(AppError::Read(_, ReadError::NotReader | ReadError::Frozen { .. })) if self.is_resuming => {
+                Ok(self.rights.clone())
+            }
+            read => read,
         }
     }
 
@@ -292,15 +332,22 @@ impl Sweep<'_> {
             )
     }
 
-    async fn plan(&self, ns: NsId, listing: Option<&Listing>) -> Result<Plan<'_>, AppError> {
-        let (Self { app, rights, asked }, me) = (self, self.app.key.public());
+    /// `known` may be out of date, so it only decides that nothing is missing.
+    async fn plan(
+        &self,
+        ns: NsId,
+        listing: Option<&Listing>,
+        known: Arc<Rights>,
+    ) -> Result<Plan<'_>, AppError> {
+        let (Self { app, asked, .. }, me) = (self, self.app.key.public());
         let nothing = |otherwise| {
-            Ok(Plan { changes: Vec::new(), otherwise, is_frozen: false, last_withdrawal: 0, _turn: None })
+            let (drafts, reading, rights) = (Vec::new(), Reading::default(), known.clone());
+            Ok(Plan { drafts, otherwise, is_frozen: false, reading, rights, _turn: None })
         };
         if ns == app.catalog {
             return nothing(Swept::Settled);
         }
-        let turn = app.policies.acquire().await.ok();
+        let mut turn = app.policies.acquire().await.ok();
         let (lot, head) = match app.history(ns).await {
             Err(AppError::Read(_, ReadError::NotFound)) => return nothing(Swept::Skipped(Skip::Absent)),
             Err(AppError::Read(_, ReadError::NotReader))
@@ -319,14 +366,26 @@ impl Sweep<'_> {
                 Swept::Skipped(Skip::Foreign)
             });
         }
-        // This sweep's own copy of a withdrawal may have landed on a grant that a later sweep has made.
-        let rights = if rights.knows_less_than(&lot) { app.rights().await? } else { rights.clone() };
-        let mut changes = rights.missing(&lot, &me, asked);
-        if listing.is_some_and(|listing| listing.is_trimmed) {
-            changes.retain(|change| match change {
-                Change::SetRecovery(_) => rights.has_former_commitment(&lot),
-                other => matches!(other, Change::Revoke { .. } | Change::Withdraw { .. }),
-            });
+        let missing = |rights: &Rights| {
+            let mut changes = rights.missing(&lot, &me, asked);
+            if listing.is_some_and(|listing| listing.is_trimmed) {
+                changes.retain(|change| match change {
+                    Change::SetRecovery(_) => rights.has_former_commitment(&lot),
+                    other => matches!(other, Change::Revoke { .. } | Change::Withdraw { .. }),
+                });
+            }
+            changes
+        };
+        let is_small = |changes: &[Change]| {
+            changes.iter().map(|change| change.listed_keys().len()).sum::<usize>() <= KEYS_WITHOUT_A_TURN
+        };
+        let (mut changes, mut rights) = (missing(&known), known.clone());
+        if !changes.is_empty() {
+            turn.take_if(|_| is_small(&changes) && lot.policy.weight() <= KEYS_WITHOUT_A_TURN as u64);
+            rights = self.present_rights().await?;
+            if !Arc::ptr_eq(&known, &rights) {
+                changes = missing(&rights);
+            }
         }
         let is_in_vain = !asked.is_revocation() && asked.keys.iter().all(|key| lot.revoked.contains_key(key));
         let otherwise = match asked.made_at(&lot).filter(|_| changes.is_empty()) {
@@ -334,14 +393,13 @@ impl Sweep<'_> {
             None if is_in_vain && !asked.keys.is_empty() => Swept::Skipped(Skip::Revoked),
             None => Swept::Settled,
         };
-        let keys: usize = changes.iter().map(|change| change.listed_keys().len()).sum();
+        turn.take_if(|_| is_small(&changes));
+        let draft = |change: Change| Draft {
+            id: change.recovery().and_then(|_| rights.missing_recovery_copy(&lot)),
+            ..app.copy(ns, change, Some(lot.last_withdrawal))
+        };
+        let drafts = changes.into_iter().map(draft).collect();
         let is_frozen = lot.policy.is_frozen(head.certificate.statement.era());
-        Ok(Plan {
-            changes,
-            otherwise,
-            is_frozen,
-            last_withdrawal: lot.last_withdrawal,
-            _turn: turn.filter(|_| keys > KEYS_WITHOUT_A_TURN),
-        })
+        Ok(Plan { drafts, otherwise, is_frozen, reading: lot.reading(), rights, _turn: turn })
     }
 }

@@ -1,5 +1,6 @@
 //! Random lives of an app on paper, against a plain model. A few are also `vectors/apps.json`.
 
+mod handovers;
 mod withdrawals;
 
 use super::history::History;
@@ -50,7 +51,11 @@ struct World {
 
 impl World {
     fn send(&mut self, at: usize, signer: u8, action: Action) -> Option<()> {
-        let id = WriteId::Auto { deadline: Time(self.time + 1), nonce: 0 };
+        let copies_recovery = at != CATALOG && action.changes().iter().any(|one| one.recovery().is_some());
+        let name = copies_recovery.then(|| self.rights().missing_recovery_copy(&self.history(at))).flatten();
+        let deadline = Time(self.time + 1);
+        let id =
+            name.map_or(WriteId::Auto { deadline, nonce: 0 }, |name| WriteId::from_text(&name, deadline));
         self.writes_left = self.writes_left.checked_sub(1)?;
         self.time += 1;
         let (Space { log, entries, .. }, time) = (&mut self.spaces[at], Time(self.time));
@@ -415,6 +420,8 @@ fn vectors() {
             .map(World::live)
             .chain([after_a_wider_fall(false), after_an_oversight()])
             .chain((0..2).map(withdrawals::live))
+            .chain((0..3).map(handovers::live))
+            .chain([handovers::after_a_demotion()])
             .map(life),
     );
     // The order of keys otherwise depends on which crates are built beside this one.

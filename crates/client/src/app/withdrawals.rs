@@ -1,7 +1,7 @@
 //! The roles that an app has taken back, and which of its namespaces have yet to hear of that.
 //!
 //! A role can come and go many times, and sweeps may overlap. So each namespace gets each withdrawal, even one that a
-//! grant has undone, and its copy says how far the catalog had come. A sweep that knows less leaves that role alone.
+//! grant has undone, and its copy says how far the catalog had come. That copy also holds back an earlier sweep's writes.
 
 use super::history::{Given, History, Place, Rank};
 use super::rights::{AppChange, Rights, in_lists};
@@ -12,7 +12,7 @@ pub(super) type Roles = BTreeMap<PublicKey, BTreeSet<Role>>;
 
 impl Rights {
     /// The catalog's last withdrawal of a role in the app. Only owners give those, so only theirs count.
-    fn withdrawal(&self, key: &PublicKey, role: Role) -> Option<Place> {
+    pub(super) fn withdrawal(&self, key: &PublicKey, role: Role) -> Option<Place> {
         self.catalog.withdrawals(key, role).filter(|one| one.rank == Rank::Owner).map(|one| one.place).last()
     }
 
@@ -20,21 +20,13 @@ impl Rights {
         self.withdrawal(key, given.role).is_some_and(|(_, seq)| given.seq < seq)
     }
 
-    /// Whether the app's last word on a role is a withdrawal.
+    /// Whether the app's last word on a role is a withdrawal, or its holder's end as an owner.
     pub(super) fn has_withdrawn(&self, key: &PublicKey, role: Role) -> bool {
-        self.withdrawal(key, role).is_some() && !self.standing(key).any(|given| given.role == role)
-    }
-
-    /// Whether a namespace claims to have heard from a later catalog than this.
-    pub(super) fn knows_less_than(&self, lot: &History) -> bool {
-        lot.withdrawn.values().flatten().any(|one| {
-            matches!(one.copy_of, Some(Original::App { app, era, seq })
-                if app == self.catalog.ns() && (era, seq) > self.catalog.place())
-        })
+        (self.withdrawal(key, role).is_some() || self.has_lapsed(key, role)) && !self.has_role(key, role)
     }
 
     /// A namespace's copies of the app's withdrawals of a role: the number of each, and how far the catalog had come.
-    /// Any key could claim that as it leaves, so only the word of owners counts.
+    /// Any key could claim that, so only the word of present owners counts, and of the catalog's for their own time.
     fn copies<'a>(
         &'a self,
         lot: &'a History,
@@ -44,20 +36,19 @@ impl Rights {
     ) -> impl Iterator<Item = (Seq, Place)> {
         lot.withdrawals(key, role).filter_map(move |one| {
             let Some(Original::App { app, era, seq }) = one.copy_of else { return None };
-            let is_trusted = one.rank == Rank::Owner
-                || one.issuer.is_some_and(|issuer| issuer == *me || self.catalog.policy.is_owner(&issuer));
-            (app == self.catalog.ns() && is_trusted).then_some((one.place.1, (era, seq)))
+            let catalog = &self.catalog;
+            let is_trusted = (one.rank == Rank::Owner && one.place.1 > lot.owned_since)
+                || one.issuer.is_some_and(|key| {
+                    key == *me || catalog.policy.is_owner(&key) || catalog.has_left_since(&key, seq)
+                });
+            (app == catalog.ns() && (era, seq) <= catalog.place() && is_trusted)
+                .then_some((one.place.1, (era, seq)))
         })
     }
 
     /// The number of the last of those, or 0. What the namespace had of that role before it is forgotten.
     pub(super) fn copied_at(&self, lot: &History, me: &PublicKey, key: &PublicKey, role: Role) -> Seq {
         self.copies(lot, me, key, role).last().map_or(0, |(seq, _)| seq)
-    }
-
-    /// Whether a namespace has lost this role by a later catalog than this.
-    pub(super) fn is_behind(&self, lot: &History, me: &PublicKey, key: &PublicKey, role: Role) -> bool {
-        self.copies(lot, me, key, role).any(|(_, place)| place > self.catalog.place())
     }
 
     /// The withdrawals that a namespace lacks: first those that `me` may make, and then those of the others that are
@@ -82,6 +73,13 @@ impl Rights {
                 } else if is_asked && self.has_withdrawn(key, role) {
                     beyond.entry(*key).or_default().insert(role);
                 }
+            }
+        }
+        for (key, roles) in self.leftovers(lot).into_iter().filter(|(key, _)| is_left(&key)) {
+            if may_withdraw(&key) {
+                allowed.entry(key).or_default().extend(roles);
+            } else if asked.is_sync {
+                beyond.entry(key).or_default().extend(roles);
             }
         }
         let (era, seq) = self.catalog.place();

@@ -10,7 +10,7 @@ use crate::exit::{Exit, unknown_if_unheard};
 use crate::{print, print::Out};
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_client::{App, AppChange, AppError, Listing, Outcome, Read, Start, Swept};
+use keelway_client::{App, AppChange, AppError, Changes, Listing, Outcome, Read, Start, Swept};
 use keelway_format::{Grants, NotYet, NsId, PublicKey};
 use std::collections::HashSet;
 
@@ -95,7 +95,11 @@ impl Command {
                 let change = AppChange::withdraw(&keys, &what.roles.list());
                 unknown_if_unheard(change_all(context, out, app, &change).await)
             }
-            Self::Sync { app } => unknown_if_unheard(sync(context, out, &app).await),
+            Self::Sync { app } => {
+                let app = context.client()?.app(context.ns(&app)?, &context.signer()?.key);
+                let undone = "changed. Repeat the command to resume";
+                unknown_if_unheard(sync(context, out, &app, Tally::default(), undone).await)
+            }
             Self::Revoke { app, what } => {
                 if matches!(what.grants()?, Grants::FallAfter(_)) {
                     bail!(
@@ -179,11 +183,28 @@ async fn change_all(context: &Context, out: &mut Out, name: String, change: &App
     Ok(exit)
 }
 
-async fn sync(context: &Context, out: &mut Out, name: &str) -> Result<Exit> {
-    let (app, mut tally) =
-        (context.client()?.app(context.ns(name)?, &context.signer()?.key), Tally::default());
-    let is_whole = in_each(context, out, &mut tally, &app, &AppChange::sync()).await?;
-    let exit = tally.end("changed. Repeat the command to resume")?;
+/// Brings changes that are saved in `ns` to the namespaces that it lists, if it is a catalog and they are for its app.
+pub(super) async fn sync_after(
+    context: &Context,
+    out: &mut Out,
+    ns: NsId,
+    changes: &Changes,
+) -> Result<Exit> {
+    let undone = "changed, though their catalog is. `keelway app sync` resumes that, with a key that has the rank there";
+    let swept = match context.client()?.app_to_sync(ns, &context.signer()?.key, changes).await {
+        Ok(None) => Ok(Exit::Done),
+        Ok(Some(app)) => sync(context, out, &app, Tally::quiet(), undone).await,
+        Err(error) => Err(Exit::Unknown.because(format!(
+            "the change is saved. If this is an app's catalog, run `keelway app sync`, since {error}"
+        ))),
+    };
+    unknown_if_unheard(swept)
+}
+
+/// `undone` ends the sentence about the namespaces that failed.
+async fn sync(context: &Context, out: &mut Out, app: &App, mut tally: Tally, undone: &str) -> Result<Exit> {
+    let is_whole = in_each(context, out, &mut tally, app, &AppChange::sync()).await?;
+    let exit = tally.end(undone)?;
     ensure!(is_whole, Exit::NotYet.because(MISSED));
     Ok(exit)
 }

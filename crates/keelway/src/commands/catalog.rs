@@ -102,10 +102,19 @@ impl Said {
 pub struct Tally {
     worst: Option<Exit>,
     failures: u64,
+    is_quiet: bool,
 }
 
 impl Tally {
+    /// One that prints only what fails or is skipped.
+    pub fn quiet() -> Self {
+        Self { is_quiet: true, ..Self::default() }
+    }
+
     pub fn say(&mut self, out: &mut Out, said: Said) -> Result<()> {
+        if self.is_quiet && matches!(&said, Said::Result(report) if report.exit == Exit::Done) {
+            return Ok(());
+        }
         let exit = said.show(out)?;
         self.worst = self.worst.max(Some(exit));
         self.failures += u64::from(exit != Exit::Done);

@@ -93,7 +93,8 @@ impl Delivery {
     }
 
     /// `changes` is one change, or the parts of a list of keys that is too long for one entry.
-    /// Prints one result: that of the first part that is not saved, or else of the last.
+    /// Prints one result: that of the first part that is not saved, or else of the last. In an app's catalog, it then
+    /// sweeps the app, and names each namespace where that fails.
     pub async fn send(
         self,
         context: &Context,
@@ -128,7 +129,7 @@ impl Delivery {
         let signer = context.signer()?;
         let receipt_file = self.receipt.open()?;
         signals::defer()?;
-        let changes = Changes::new(changes).named(self.id).expecting(expect_seq).in_era(era);
+        let changes = Changes::new(changes).named(self.id).expecting(expect_seq).in_era(era).alone();
         let written = send(&signer.key, changes.clone()).await?;
         let report = Report::new(&written, changes.id(), Some(&signer.name)).counting(changes.list());
         let exit = report.naming_eras(context, &written, "--era ").await.show(out)?;
@@ -139,7 +140,11 @@ impl Delivery {
             tell_of_threshold(context, ns, signer.key.public()).await;
         }
         proof::save_receipt(context, &written, receipt_file).await?;
-        Ok(exit)
+        Ok(if written.saved().is_ok() {
+            exit.max(super::app::sync_after(context, out, ns, &changes).await?)
+        } else {
+            exit
+        })
     }
 }
 

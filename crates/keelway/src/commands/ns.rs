@@ -57,7 +57,13 @@ pub enum Command {
     /// Drop all data and refuse every later write, for ever. The name stays taken
     Delete(Target),
     /// Hand a namespace to other owners. Its ID stays
-    Rotate(Handing),
+    Rotate {
+        #[command(flatten)]
+        to: Handing,
+        /// With --app, let the present recovery keys take the app over after an owner has left, too
+        #[arg(long, requires = "app")]
+        keep_recovery: bool,
+    },
     /// Take over a namespace, as the keys that `ns set --recovery` named
     Recover(Handing),
     /// Let a namespace go on after the network was recovered, though its last entries may be lost
@@ -263,15 +269,16 @@ impl Command {
                 (Target { delivery, ..target }, Change::Trim { floor: below.floor() })
             }
             Self::Delete(target) => (target, Change::Delete),
-            Self::Rotate(to) if to.app => {
-                let handover = Handover::Rotation(new_owners(&to.owners, to.threshold)?);
+            Self::Rotate { to, keep_recovery } if to.app => {
+                let kind = if keep_recovery { Handover::RotationKeepingRecovery } else { Handover::Rotation };
+                let handover = kind(new_owners(&to.owners, to.threshold)?);
                 return super::rotate::hand_over(context, out, &to.target.ns, handover).await;
             }
             Self::Recover(to) if to.app => {
                 let handover = Handover::Takeover(new_owners(&to.owners, to.threshold)?);
                 return super::rotate::hand_over(context, out, &to.target.ns, handover).await;
             }
-            Self::Rotate(to) => (to.target, Change::SetOwners(new_owners(&to.owners, to.threshold)?)),
+            Self::Rotate { to, .. } => (to.target, Change::SetOwners(new_owners(&to.owners, to.threshold)?)),
             Self::Recover(to) => (to.target, Change::Recover(new_owners(&to.owners, to.threshold)?)),
         };
         target.delivery.send(context, out, context.ns(&target.ns)?, vec![change]).await
@@ -292,14 +299,7 @@ async fn set(
     ensure!(!list.is_empty(), Exit::Usage.because("give a setting: see `keelway ns set --help`"));
     let send =
         async |key: &Arc<SecretKey>, changes: Changes| Asked { context, ns, key, waits }.send(changes).await;
-    let sets_recovery = list.iter().any(|setting| matches!(setting, Setting::Recovery(_)));
-    let exit = delivery.send_by(context, out, ns, vec![Change::set(list)], send).await?;
-    if sets_recovery && exit == Exit::Done {
-        crate::print::note(
-            "This changes one namespace. If it is a catalog, `keelway app sync` brings its lots the same.",
-        );
-    }
-    Ok(exit)
+    delivery.send_by(context, out, ns, vec![Change::set(list)], send).await
 }
 
 pub async fn location(context: &Context, ns: NsId) -> Result<serde_json::Value> {

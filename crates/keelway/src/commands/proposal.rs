@@ -270,6 +270,19 @@ impl Submit {
             }
             if step == last || report.exit != Exit::Done {
                 let exit = report.show(out)?;
+                let changes = write.body.action.changes().to_vec();
+                if exit == Exit::Done
+                    && context.signer().is_ok()
+                    && matches!(write.body.action, Action::Change(_))
+                {
+                    return super::app::sync_after(
+                        context,
+                        out,
+                        write.body.ns,
+                        &keelway_client::Changes::new(changes),
+                    )
+                    .await;
+                }
                 return Ok(exit);
             }
         }

@@ -60,7 +60,7 @@ impl Asked<'_> {
             return Ok(written);
         };
         print::note(format_args!("An earlier run saved this, up to entry {at}."));
-        Ok(client.change_all(self.ns, self.key, &Changes::new(earlier).named(Some(id.into()))).await)
+        Ok(client.change_all(self.ns, self.key, &Changes::new(earlier).named(Some(id.into())).alone()).await)
     }
 
     /// The settings that the same flags gave when `entry` was saved.
@@ -184,6 +184,8 @@ impl Asked<'_> {
         // The expected number comes from the creation's own receipts.
         let changes =
             Changes::new(vec![change]).named(id).expecting(expect_seq).in_era(client.trust().era(self.ns));
+        // One that has only those entries lists nothing.
+        let changes = if expect_seq.is_some() { changes.alone() } else { changes };
         Ok(client.change_all(self.ns, self.key, &changes).await)
     }
 

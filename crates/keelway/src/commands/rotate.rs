@@ -1,7 +1,7 @@
 //! `keelway ns rotate --app` and `keelway ns recover --app`.
 
 use super::catalog::{Said, Tally, remembered};
-use crate::{context::Context, exit::Exit, print::Out};
+use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Result, bail};
 use keelway_client::{AppError, Handover, ReadError, Swept};
 
@@ -19,6 +19,17 @@ pub async fn hand_over(context: &Context, out: &mut Out, name: &str, handover: H
         }
     };
     let app = context.client()?.app(catalog, &signer.key);
+    let has_recovery = async || {
+        let log = super::revocable::policy(context, catalog).await.ok()?;
+        log.policy().filter(|policy| policy.recovery().is_some()).map(|policy| policy.owners().clone())
+    };
+    if let Handover::Rotation(new) = &handover
+        && has_recovery().await.is_some_and(|old| old.keys.iter().any(|key| !new.keys.contains(key)))
+    {
+        print::note(
+            "This ends the app's recovery keys. The new owners name theirs with `keelway ns set --recovery`.",
+        );
+    }
     let ended = app.hand_over(&handover, remembered(context, catalog).collect(), report).await;
     printed.and_then(|()| out.flush())?;
     tally.end(match has_catalog {

@@ -102,6 +102,7 @@ fn a_takeover_reaches_each_lot_that_has_the_catalogs_commitment() {
 fn a_takeover_names_a_lot_that_lacks_the_commitment() {
     let shell = house("spare");
     shell.ok("keelway ns set house --recovery spare; keelway ns create vase --app house");
+    shell.ok("keelway ns set lot --recovery none");
     names(&shell, "keelway ns recover house spare --key spare --app", "1 of the namespaces");
     assert_eq!(owned_by(&shell, "spare"), [true, false, true]);
 }
@@ -133,7 +134,7 @@ fn an_earlier_handover_to_the_same_key_does_not_pass_for_this_one() {
         shell.ok(&format!(
             "keelway ns set house --recovery spare --key {key}; keelway app sync house --key {key}"
         ));
-        shell.ok(&format!("keelway ns rotate house thief --app --key {key}; {takeover}"));
+        shell.ok(&format!("keelway ns rotate house thief --app --keep-recovery --key {key}; {takeover}"));
         assert_eq!(owned_by(&shell, "spare"), [true; 3]);
     }
     shell.ok("keelway ns rotate vase dev --key spare");
@@ -153,12 +154,12 @@ fn a_sync_names_each_lot_that_keeps_a_banned_key_or_a_former_recovery_key() {
     let shell = house("buyer cheat manager leaked fresh");
     shell.ok("keelway grant house manager --role admin; keelway app grant house manager --role admin");
     shell.ok("keelway ns set house --recovery leaked; keelway app sync house");
-    shell.ok("keelway ns set house --recovery fresh");
+    shell.ok("keelway ns set house --recovery fresh; keelway ns set lot --recovery leaked");
     names(&shell, "keelway app sync house --key manager", "1 of the namespaces");
     shell.ok("keelway app sync house; keelway app sync house --key manager");
 
     shell.ok("keelway ns set lot --public; keelway ns rotate lot buyer; keelway app sync house");
-    shell.ok("keelway revoke house cheat --ungranted");
+    names(&shell, "keelway revoke house cheat --ungranted", "1 of the namespaces");
     names(&shell, "keelway app sync house", "1 of the namespaces");
 }
 

@@ -61,7 +61,7 @@ fn a_catalogs_inviter_or_admin_bans_nobody_that_it_does_not_outrank() {
     shell.ok("keelway app grant house boss --role admin; keelway app grant house bob cheat");
     shell.ok("keelway grant house clerk --role inviter; keelway grant house manager --role admin");
     shell.ok("keelway grant house bob --key clerk; keelway revoke house bob --key clerk");
-    shell.ok("keelway revoke house boss cheat --ungranted --grants fall --key manager");
+    shell.exits(5, "keelway revoke house boss cheat --ungranted --grants fall --key manager");
     shell.ok("keelway app grant house desk --role inviter; keelway ns create later --app house");
     for ns in ["lot", "later"] {
         assert_eq!(["boss", "bob", "cheat"].map(|key| writes(&shell, ns, key)), [true, true, false]);
@@ -108,7 +108,7 @@ fn a_sellers_own_lot_is_foreign_until_the_house_owns_and_lists_it() {
 fn a_former_owners_listings_count_only_up_to_its_rotation() {
     let shell = house("new bob");
     let vault = shell.ok("keelway ns create vault --key new");
-    shell.ok("keelway grant house dev; keelway ns rotate house new --app");
+    shell.ok("keelway ns rotate house new --app; keelway grant house dev --key new");
     shell.ok(&format!(r#"keelway write house '{{"ns":"{vault}"}}'; keelway app grant house bob --key new"#));
     assert_eq!(["lot", &vault].map(|ns| writes(&shell, ns, "bob")), [true, false]);
     shell.ok("keelway ns trim house --below 2 --key new");
@@ -185,7 +185,11 @@ fn a_lot_that_is_listed_again_gets_the_fall_that_it_missed() {
     let shell = house("desk thief");
     shell.ok("keelway app grant house desk --role inviter; keelway grant lot thief --key desk");
     shell.ok("keelway app revoke house desk; keelway ns trim house --below 1000");
-    shell.ok("keelway revoke house desk --grants fall --ungranted");
+    // Without this home's notes, no sweep reaches the lot.
+    shell.exits(
+        5,
+        r#"rm -r "${KEELWAY_HOME:?}/listings"; keelway revoke house desk --grants fall --ungranted"#,
+    );
     assert!(writes(&shell, "lot", "thief"));
     shell.ok("keelway ns create lot --app house");
     assert!(!writes(&shell, "lot", "thief"));
@@ -262,9 +266,8 @@ fn an_admins_listing_brings_no_role_and_no_ban() {
     );
     shell.ok(&format!(r#"keelway write house '{{"ns":"{payroll}"}}' --key rogue"#));
     shell.ok("keelway app grant house friend --role admin; keelway revoke payroll rogue --grants fall");
-    shell.ok(
-        "keelway revoke house clerk --ungranted --key rogue; keelway app revoke house rogue --grants fall",
-    );
+    shell.exits(5, "keelway revoke house clerk --ungranted --key rogue");
+    shell.ok("keelway app revoke house rogue --grants fall");
     assert_eq!(["friend", "clerk"].map(|key| writes(&shell, "payroll", key)), [false, true]);
 }
 
@@ -272,7 +275,8 @@ fn an_admins_listing_brings_no_role_and_no_ban() {
 fn an_inviter_of_the_catalog_and_the_app_bans_its_own_guest_from_later_lots() {
     let shell = house("desk cheat bob");
     shell.ok("keelway grant house desk --role inviter; keelway app grant house desk --role inviter");
-    shell.ok("keelway grant lot bob; keelway grant house cheat bob --key desk; keelway revoke house cheat bob --key desk");
+    shell.ok("keelway grant lot bob; keelway grant house cheat bob --key desk");
+    shell.exits(5, "keelway revoke house cheat bob --key desk");
     shell.ok("keelway ns create later --app house --open; keelway ns create lot --app house");
     assert!(!writes(&shell, "later", "cheat") && writes(&shell, "lot", "bob"));
 }

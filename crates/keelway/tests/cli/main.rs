@@ -2,6 +2,7 @@
 
 mod app_owners;
 mod app_rights;
+mod app_sweeps;
 mod apps;
 mod archives;
 mod auction_house;

@@ -45,9 +45,12 @@ class _Operations:
         lacks."""
         return self._app.sync()
 
-    def _rotate(self, owners: str | Iterable[str], threshold: int | None = None) -> Task[None]:
-        """Hands the app's namespaces and then its catalog to other public keys."""
-        return self._app.rotate(*owners_of(owners, threshold))
+    def _rotate(
+        self, owners: str | Iterable[str], threshold: int | None = None, *, keep_recovery: bool = False
+    ) -> Task[None]:
+        """Hands the app's namespaces and then its catalog to other public keys. The owners who leave lose
+        their roles. The app then loses its recovery keys too, unless `keep_recovery` is set."""
+        return self._app.rotate(*owners_of(owners, threshold), keep_recovery)
 
     def _recover(self, owners: str | Iterable[str], threshold: int | None = None) -> Task[None]:
         """As the key of their recovery commitment, takes over the catalog and then the app's namespaces.

@@ -12,7 +12,7 @@ fn holds(world: &World, at: usize, (user, role): (u8, Role)) -> bool {
 pub fn live(seed: u64) -> World {
     let (mut world, owner) = (World::new(seed), OWNERS[0]);
     let (mut in_app, mut in_lots) = (Held::new(), BTreeMap::<usize, Held>::new());
-    let mut overtaken = Vec::<(Rights, AppChange)>::new();
+    let mut overtaken = Vec::<AppChange>::new();
     for _ in 0..24 {
         let dice = &mut world.dice;
         let (user, count) = (*USERS[..2].choose(dice).unwrap(), dice.random_range(1..=4));
@@ -31,7 +31,7 @@ pub fn live(seed: u64) -> World {
                 for at in world.sweep(owner, &asked) {
                     in_lots.entry(at).or_default().extend(all.iter().map(|one| (*one, gives)));
                 }
-                overtaken.push((world.rights(), asked));
+                overtaken.push(asked);
             }
             6 => {
                 let at = world.create(owner);
@@ -58,10 +58,10 @@ pub fn live(seed: u64) -> World {
                     in_lots.entry(at).or_default().extend(ROLES.map(|role| ((user, role), false)));
                 }
             }
-            // An earlier sweep reaches a lot only now, with the catalog as it was or as it is.
-            8 if let Some((rights, asked)) = overtaken.choose(&mut world.dice) => {
-                let rights = if writes == u32::MAX { &world.rights() } else { rights };
-                let change = rights.missing(&world.history(at), &key(owner), asked).into_iter().next();
+            // An earlier sweep reaches a lot only now.
+            8 if let Some(asked) = overtaken.choose(&mut world.dice) => {
+                let change =
+                    world.rights().missing(&world.history(at), &key(owner), asked).into_iter().next();
                 change.into_iter().for_each(|change| world.change(at, owner, change).unwrap());
                 // Only what the app has taken back must stay as it is.
                 in_lots.entry(at).or_default().retain(|one, held| *held || in_app.get(one) == Some(&false));

@@ -4,7 +4,7 @@ use super::call::{Answer, As, Body, Call, Failures, NoBody, Ns, Number, Outcomes
 use crate::commands::{change::spare_roster, create::checked_name, ns, repeats::Asked};
 use crate::report::Report;
 use axum::Json;
-use keelway_client::{Changes, Point};
+use keelway_client::{AppError, Changes, Point};
 use keelway_format::{Change, NsId, Setting, Time};
 use serde::Deserialize;
 use serde_json::Value;
@@ -136,6 +136,13 @@ impl Call<Changing> {
         self.change_at(None, ns, changes).await
     }
 
+    async fn sync_after(&self, ns: NsId, changes: &Changes) -> Result<(), AppError> {
+        match self.client.app_to_sync(ns, &self.signer.key, changes).await? {
+            Some(app) => app.sync().await,
+            None => Ok(()),
+        }
+    }
+
     /// For changes that were made from `point`, which says what era they are for.
     pub async fn change_at(&self, point: Option<Point>, ns: NsId, changes: Changes) -> Answer<Report> {
         self.proxy.need_admin()?;
@@ -146,8 +153,16 @@ impl Call<Changing> {
         }
         let Changing { expect_seq, era, .. } = &self.query;
         let (expect_seq, era) = Number::resolve(ns, expect_seq.as_ref(), era.as_ref(), point)?;
-        let changes = changes.named(id).expecting(expect_seq).in_era(era);
+        let changes = changes.named(id).expecting(expect_seq).in_era(era).alone();
         let written = self.client.change_all(ns, &self.signer.key, &changes).await;
+        if written.saved().is_ok()
+            && let Err(error) = self.sync_after(ns, &changes).await
+        {
+            let mut report = Report::of_app(ns, Err(error), &self.signer.name)?;
+            report.message =
+                report.message.map(|why| format!("it is saved in {ns}, but its app needs a sync: {why}"));
+            return Ok(report);
+        }
         let report = Report::new(&written, changes.id(), Some(&self.signer.name)).counting(changes.list());
         Ok(report.naming_eras(&self.proxy.context, &written, "era=").await)
     }

@@ -1,0 +1,113 @@
+//! How a catalog is told from any other namespace, so that a plain change of it reaches all that it lists.
+//!
+//! A catalog names itself as its app, which also keeps other apps' guests out. A listing is followed by that mark and
+//! then by a reading of the rights, and a change by a look for the mark. So one of the two sees the other.
+
+use super::{App, AppError, Rank, Rights, saved};
+use crate::{Changes, Client};
+use keelway_format::limits::ASKS_FOR_CATALOG;
+use keelway_format::{Change, NotYet, NsId, PublicKey, SecretKey, Setting};
+use keelway_protocol::{Outcome, ReadError, Written};
+
+impl Rights {
+    /// Whether a change that has just been saved in the catalog is one that its namespaces copy.
+    fn is_for_the_app(&self, change: &Change) -> bool {
+        match change {
+            Change::Revoke { keys, .. } => keys.iter().any(|key| self.is_banned(key)),
+            Change::Withdraw { keys, roles, .. } => keys.iter().zip(roles).any(|(key, role)| {
+                self.catalog.withdrawals(key, *role).last().is_some_and(|last| last.rank == Rank::Owner)
+            }),
+            _ => change.recovery().is_some(),
+        }
+    }
+}
+
+impl App {
+    /// Marks the catalog, unless it is marked or this key is below an admin there.
+    pub(super) async fn mark(&self, Rights { catalog }: &Rights) -> Result<(), AppError> {
+        let is_marked = catalog.policy.is_catalog() && catalog.policy.app().is_none();
+        if is_marked || catalog.rank(&self.key.public()) < Rank::Admin {
+            return Ok(());
+        }
+        let mut marked_after = self.marked_after.lock().await;
+        if *marked_after != Some(catalog.app_set_at) {
+            let mark = self.draft(self.catalog, Change::set([Setting::App(Some(self.catalog))]));
+            saved(self.catalog, self.client.send(mark).await)?;
+            *marked_after = Some(catalog.app_set_at);
+        }
+        Ok(())
+    }
+
+    /// Whether the leader says that this is no catalog, which spares a read of its whole policy.
+    async fn is_no_catalog(&self) -> Result<bool, AppError> {
+        let question = self.draft(self.catalog, Change::Trim { floor: 0 }).expect_seq(ASKS_FOR_CATALOG);
+        match self.client.send(question).await.outcome {
+            Outcome::Unknown(why) => {
+                Err(AppError::Write(self.catalog, Written::bare(Outcome::Unknown(why)).into()))
+            }
+            answer => Ok(answer == Outcome::NotYet(NotYet::SeqAhead { last: ASKS_FOR_CATALOG })),
+        }
+    }
+}
+
+impl Client {
+    /// Whether these changes would need a sweep if `ns` were a catalog. A key that leaves needs none.
+    pub(crate) fn may_need_sweep(&self, ns: NsId, me: PublicKey, changes: &Changes) -> bool {
+        ns != self.network()
+            && changes.list().last().is_some_and(|last| match last {
+                Change::Revoke { .. } => true,
+                Change::Withdraw { keys, .. } => *keys != [me],
+                other => other.recovery().is_some(),
+            })
+    }
+
+    /// The app that needs [`App::sync`], now that these changes are saved in `ns`. It is for changes that were sent
+    /// [alone](Changes::alone).
+    pub async fn app_to_sync(
+        &self,
+        ns: NsId,
+        key: &SecretKey,
+        changes: &Changes,
+    ) -> Result<Option<App>, AppError> {
+        let app = self.app(ns, key);
+        if !self.may_need_sweep(ns, key.public(), changes) || app.is_no_catalog().await? {
+            return Ok(None);
+        }
+        let rights = match app.rights().await {
+            // This is the repeat of a change by a key that has lost its rank since.
+            Err(AppError::Read(
+                _,
+                ReadError::NotReader | ReadError::Frozen { .. } | ReadError::Deleted { .. },
+            )) => {
+                return Ok(None);
+            }
+            read => read?,
+        };
+        let is_due = rights.catalog.policy.is_catalog()
+            && changes.list().iter().any(|change| rights.is_for_the_app(change));
+        Ok(is_due.then_some(app))
+    }
+
+    /// The outcome of saved changes, once they have also reached the namespaces that `ns` lists, if any.
+    pub(crate) async fn sweep_after(
+        &self,
+        ns: NsId,
+        key: &SecretKey,
+        changes: &Changes,
+        saved: Written,
+    ) -> Written {
+        let swept = match self.app_to_sync(ns, key, changes).await {
+            Ok(Some(app)) => app.sync().await,
+            other => other.map(drop),
+        };
+        let Err(error) = swept else { return saved };
+        tracing::warn!("a change is saved in {ns}, but may not have reached all of its app: {error}");
+        let outcome = match error.written().map(|written| written.outcome) {
+            Ok(open @ (Outcome::NotYet(_) | Outcome::Unknown(_))) => open,
+            Err(ReadError::Stopped) => Outcome::Unknown(keelway_protocol::Doubt::Stopped),
+            // A refusal would say that the change itself is not in the log.
+            _ => Outcome::NotYet(NotYet::NotEntitled),
+        };
+        Written { outcome, receipt: None, ..saved }
+    }
+}

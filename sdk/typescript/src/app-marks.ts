@@ -1,0 +1,75 @@
+/**
+ * Brings a plain ban, withdrawal or change of recovery keys in a catalog to all that it lists.
+ *
+ * A catalog names itself as its app. A listing is followed by that mark and then by a reading of the rights, and a
+ * change by a look for the mark. So one of the two sees the other.
+ */
+
+import { History, RANK } from "./app-history.js";
+import { Rights } from "./app-rights.js";
+import { NOT_ENTITLED } from "./app-sweep.js";
+import type { Client } from "./client.js";
+import { settingsOf } from "./format/settings.js";
+import type { Change } from "./format/types.js";
+import type { Signer } from "./format/write.js";
+import { type Outcome, ReadError, WriteError, type Written } from "./outcome.js";
+
+/** A write that expects this number is told that it is the last if its namespace is no catalog. */
+const ASKS_FOR_CATALOG = 2 ** 54;
+
+/** Whether a change would need a sweep if its namespace were a catalog. A key that leaves needs none. */
+export function mayNeedSweep(change: Change, me: string): boolean {
+  if (change.kind === "withdraw") return change.keys.some((key) => key !== me);
+  return change.kind === "revoke" || settingsOf(change).recovery !== undefined;
+}
+
+/** Whether a change that has just been saved in the catalog is one that its namespaces copy. */
+function isForTheApp(catalog: History, change: Change): boolean {
+  const rights = new Rights(catalog);
+  if (change.kind === "revoke") return change.keys.some((key) => rights.isBanned(key));
+  if (change.kind !== "withdraw") return true;
+  return catalog.withdrawals(change.keys[0], change.roles[0]!).at(-1)?.rank === RANK.owner;
+}
+
+/** A refusal would say that the change itself is not in the log, so none is passed on. */
+function outcomeOf(error: unknown): Outcome {
+  if (error instanceof WriteError) return error.written.outcome === "refused" ? NOT_ENTITLED : error.written;
+  const code = error instanceof ReadError ? error.code : "stopped";
+  if (code === "timeout" || code === "busy" || code === "unavailable")
+    return { outcome: "unknown", reason: code };
+  return code === "stopped" ? { outcome: "unknown", reason: "timeout" } : NOT_ENTITLED;
+}
+
+/** The outcome of a change, once it has also reached the namespaces that `ns` lists, if any. */
+export async function sweepAfter(
+  client: Client,
+  ns: string,
+  change: Change,
+  as: { key: Signer; timeoutMs?: number | undefined },
+  written: Written,
+): Promise<Written> {
+  if (written.outcome !== "saved") return written;
+  try {
+    // The leader's word spares a read of the whole policy.
+    const answer = await client.question(
+      ns,
+      { kind: "change", change: { kind: "trim", floor: 0 } },
+      as,
+      ASKS_FOR_CATALOG,
+    );
+    if (answer.outcome === "not_yet" && "lastSeq" in answer && answer.lastSeq === ASKS_FOR_CATALOG)
+      return written;
+    if (answer.outcome === "unknown") throw new WriteError(answer);
+    const entries = await client.policy(ns, as).catch((error: ReadError) => {
+      // This is the repeat of a change by a key that has lost its rank since.
+      if (!["not_reader", "frozen", "deleted"].includes(error.code)) throw error;
+      return [];
+    });
+    const catalog = new History(entries);
+    if (catalog.isCatalog && isForTheApp(catalog, change)) await client.app(ns, as).sync();
+    return written;
+  } catch (error) {
+    console.warn(`a change is saved in ${ns}, but may not have reached all of its app: ${String(error)}`);
+    return { ...outcomeOf(error), id: written.id, write: written.write, receipt: undefined };
+  }
+}

@@ -1,0 +1,181 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { type Client, Key, saved } from "keelway";
+import { History } from "../src/app-history.js";
+import { decode } from "../src/format/codec.js";
+import { Domain, hashing, toHex } from "../src/format/hash.js";
+import { type Change, Owners, type Request, Write } from "../src/format/types.js";
+import { client, gateway } from "./network.js";
+
+const keys = (count: number) => Promise.all(Array.from({ length: count }, () => Key.generate()));
+const commitmentOf = (key: Key) =>
+  toHex(
+    hashing(Domain.Recovery)
+      .put(Owners, { threshold: 1, keys: [key.public] })
+      .digest(),
+  );
+const writeIn = (request: Request) => (request.kind === "write" ? decode(Write, request.write) : undefined);
+
+function changeIn(request: Request): Change | undefined {
+  const action = writeIn(request)?.action;
+  return action?.kind === "change" ? action.change : undefined;
+}
+
+/** Holds the first request that `isHeld` picks while `meanwhile` runs. A call that `isKilled` lands that one, and no later write. */
+async function paused(
+  t: TestContext,
+  call: (slow: Client) => Promise<unknown>,
+  isHeld: (request: Request) => boolean,
+  isKilled: boolean,
+  meanwhile: () => Promise<unknown>,
+): Promise<void> {
+  let work: Promise<unknown> | undefined;
+  const url = await gateway(t, {
+    request(request, answer, pass) {
+      if (!work && isHeld(request)) {
+        (work = meanwhile()).finally(() => pass!(request)).catch(() => undefined);
+        return [];
+      }
+      if (!(work && isKilled && request.kind === "write")) return [request];
+      answer({ kind: "declined", tag: request.tag, why: { kind: "not_yet", why: { kind: "disk_full" } } });
+      return [];
+    },
+  });
+  const ended = call(await client(t, { urls: [url], discover: false }));
+  await (isKilled ? ended.catch(() => undefined) : ended);
+  await work;
+}
+
+for (let seed = 1; seed <= Number(process.env.SWEEP_SEEDS ?? 4); seed++)
+  test(`every lot ends as a plain model of the catalog says, however calls overlap: ${seed}`, async (t) => {
+    t.mock.method(console, "warn", () => {});
+    let state = seed * 7919;
+    const draw = (count: number) => (state = (state * 48271) % 0x7fffffff) % count;
+    const [bus, [partner, heir, ...users], cheats] = [await client(t), await keys(4), await keys(2)];
+    const catalog = await bus.create(t.name);
+    const me = (await bus.policy(catalog))[0]!.signer;
+    const lots = [await bus.app(catalog).create(`${t.name}/a`), await bus.app(catalog).create(`${t.name}/b`)];
+    const drawAct = (depth: number): (() => Promise<void>) => {
+      const [user, cheat, flag, name] = [users[draw(2)]!, cheats[draw(2)]!.public, !draw(2), `lot ${state}`];
+      const calls: ((on: Client) => Promise<unknown>)[] = [
+        (on) => on.app(catalog).grant(user.public),
+        (on) =>
+          flag ? on.app(catalog).withdraw(user.public) : on.withdraw(catalog, user.public).then(saved),
+        (on) => (flag ? on.app(catalog).revoke(cheat) : on.revoke(catalog, cheat).then(saved)),
+        (on) => on.set(catalog, { recovery: flag ? commitmentOf(user) : null }).then(saved),
+        (on) => on.set(catalog, { recovery: commitmentOf(user) }).then(saved),
+        async (on) => lots.push(await on.app(catalog).create(name)),
+        (on) => on.app(catalog).rotate(me, { keepRecovery: flag }),
+        (on) => on.app(catalog).rotate([me, partner!.public], { keepRecovery: flag }),
+        (on) => on.app(catalog).grant(flag ? me : partner!.public, { role: "inviter" }),
+      ];
+      const [call, isKilled] = [calls[draw(calls.length)]!, !draw(8)];
+      const others = Array.from({ length: depth > draw(2) ? 1 + draw(3) : 0 }, () => drawAct(depth - 1));
+      let left = 1 + draw(13);
+      const isHeld = ({ kind }: Request) => (kind === "write" || kind === "query") && --left === 0;
+      const meanwhile = async () => {
+        for (const other of others) await other();
+      };
+      return async () => {
+        if (others.length > 0) await paused(t, call, isHeld, isKilled, meanwhile);
+        if (others.length === 0 || isKilled) await call(bus);
+      };
+    };
+    const check = async (as: { key?: Key }) => {
+      const [entries, due] = [await bus.policy(catalog, as), new Map<string, string[]>()];
+      let [owners, recovery]: [string[], string | null] = [[me], null];
+      for (const { write, settings } of entries) {
+        const change = write.action.kind === "change" ? write.action.change : undefined;
+        if (settings.recovery !== undefined) recovery = settings.recovery;
+        if (change?.kind === "app_grant") due.set(change.keys[0]!, change.roles);
+        if (change?.kind === "withdraw") due.delete(change.keys[0]!);
+        if (change?.kind === "revoke") due.set(change.keys[0]!, ["revoked"]);
+        if (change?.kind !== "set_owners") continue;
+        for (const key of owners) if (!change.owners.keys.includes(key)) due.delete(key);
+        owners = change.owners.keys;
+      }
+      for (const ns of lots) {
+        const lot = new History(await bus.policy(ns, as));
+        const held: Map<string, string[]> = lot.rolesOf(
+          [me, partner!.public, ...users.map((key) => key.public)],
+          () => true,
+        );
+        for (const key of lot.revoked.keys()) held.set(key, ["revoked"]);
+        assert.deepEqual([lot.owners.keys, lot.recovery, held], [owners, recovery, due]);
+      }
+    };
+    for (let step = 0; step < 12; step++) {
+      await drawAct(2)();
+      await check({});
+    }
+    await bus.app(catalog).rotate(heir!.public);
+    await check({ key: heir });
+  });
+
+test("a killed sweep brings no former recovery key back", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  const [bus, leaked] = [await client(t), await Key.generate()];
+  const catalog = await bus.create(t.name);
+  const lot = await bus.app(catalog).create(`${t.name}/lot`);
+  await paused(
+    t,
+    (slow) => slow.set(catalog, { recovery: commitmentOf(leaked) }),
+    (request) => writeIn(request)?.ns === lot,
+    true,
+    () => bus.set(catalog, { recovery: null }),
+  );
+  assert.equal(new History(await bus.policy(lot)).recovery, null);
+});
+
+test("a killed creation adds no removed owner", async (t) => {
+  const [bus, partner] = [await client(t), await Key.generate()];
+  const app = bus.app(await bus.create(t.name));
+  const [me, name] = [(await bus.policy(app.catalog))[0]!.signer, `${t.name}/lot`];
+  await app.rotate([me, partner.public]);
+  const isCopy = (request: Request) => changeIn(request)?.kind === "set_owners";
+  await paused(
+    t,
+    (slow) => slow.app(app.catalog).create(name),
+    isCopy,
+    true,
+    () => app.rotate(me),
+  );
+  assert.equal((await bus.write(name, "bid", { key: partner })).outcome, "not_yet");
+});
+
+test("a first extension overwrites no closing time that came meanwhile", async (t) => {
+  const bus = await client(t);
+  const [lot, closeAt] = [await bus.create(t.name), bus.time() + 86_400_000];
+  saved(await bus.set(lot, { closeAt: bus.time() + 600_000 }));
+  saved(await bus.write(lot, "bid"));
+  let tries = 0;
+  const extend = (slow: Client) => slow.set(lot, { extendMs: 3_600_000 }).then(saved);
+  await paused(
+    t,
+    extend,
+    (request) => !!changeIn(request) && ++tries === 2,
+    false,
+    () => bus.set(lot, { closeAt }),
+  );
+  const settings = (await bus.policy(lot)).slice(2).map((entry) => entry.settings);
+  assert.deepEqual(settings, [{ closeAt }, { extendMs: 3_600_000 }]);
+});
+
+test("a plain ban in a catalog fails where it cannot reach a lot, and reads no policy of any other namespace", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  let policies = 0;
+  const url = await gateway(t, {
+    request(request) {
+      if (request.kind === "query" && request.query.kind === "policy") policies++;
+      return [request];
+    },
+  });
+  const [bus, [manager, cheat]] = [await client(t, { urls: [url], discover: false }), await keys(2)];
+  const catalog = await bus.create(t.name);
+  const lot = await bus.app(catalog).create(`${t.name}/lot`);
+  saved(await bus.grant(catalog, manager!.public, { role: "admin" }));
+  assert.equal((await bus.revoke(catalog, cheat!.public, { key: manager })).outcome, "not_yet");
+  policies = 0;
+  saved(await bus.revoke(lot, cheat!.public));
+  assert.equal(policies, 0);
+});
