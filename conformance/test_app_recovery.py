@@ -21,7 +21,11 @@ def test_a_lot_gets_the_bans_before_it_opens_and_a_frozen_one_holds_up_no_other(
     network.cli("ns", "rotate", "vase", "partner")
     network.cli("app", "grant", "house", BOB.public)
     network.cli("ns", "create", "lot", "--app", "house", "--open")
-    network.cli("revoke", "house", ALICE.public, "--ungranted")
+    # A key that may not read the catalog sweeps nothing, so the lots lack this ban.
+    ban = str(network.home / "ban")
+    network.cli("revoke", "house", ALICE.public, "--ungranted", "--propose", ban)
+    network.cli("sign", ban)
+    network.cli("submit", ban, "--key", "partner")
     network.recover(network.back_up("house", "vase", "lot"))
 
     for args in ("ns", "resume", "house", "--app"), ("app", "grant", "house", BOB.public):

@@ -48,13 +48,12 @@ def test_grants_and_bans_hold_in_old_and_new_lots(connect: Connect, network: Net
     assert (fate(again), again["ns"]) == ("refused: names_revoked_key", house.catalog)
 
 
-def test_a_sync_carries_the_catalogs_revocation_into_old_lots(connect: Connect) -> None:
+def test_a_plain_revocation_in_the_catalog_reaches_old_lots(connect: Connect) -> None:
     house = House(connect())
     lot = house.lot("lot", open=True)
     house.client.call("revoke", house.catalog, keys=[ALICE.public])
-    assert house.bids(ALICE, lot) == ["saved"]
-    assert house("sync") == {}
     assert house.bids(ALICE, lot) == ["revoked"]
+    assert house("sync") == {}
 
 
 def test_a_ban_names_the_lot_that_it_misses_and_reaches_the_others(connect: Connect) -> None:
@@ -101,7 +100,7 @@ def test_a_rotation_and_a_recovery_take_every_lot(connect: Connect, network: Net
     everything = house.catalog, house.lot("one"), house.lot("two")
     network.cli("ns", "set", "house", "--recovery", BOB.public)
     assert house("sync") == {}
-    for what, signer, heir, former in ("rotate", OWNER, ALICE, OWNER), ("recover", BOB, BOB, ALICE):
+    for what, signer, heir, former in ("recover", BOB, BOB, OWNER), ("rotate", BOB, ALICE, BOB):
         assert [house(what, signer, keys=[heir.public]) for _ in range(2)] == [{}, {}]
         assert house.bids(heir, *everything) == ["saved"] * 3
         assert house.bids(former, *everything) == ["not_writer"] * 3

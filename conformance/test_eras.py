@@ -245,7 +245,7 @@ def test_the_command_line_resumes_an_app_and_http_names_the_era(network: Network
     network.recover(backup)
 
     resumed = network.cli("ns", "resume", "--app", "shop")
-    assert [(one["name"], one["seq"]) for one in resumed] == [("shop", 4), ("lot", 3), ("other", 3)]
+    assert [(one["name"], one["seq"]) for one in resumed] == [("shop", 5), ("lot", 3), ("other", 3)]
     assert network.cli("ns", "resume", "--app", "shop") == []
     assert network.cli("ns", "resume", "lot") == [{"outcome": "unchanged", "era": 1}]
     assert network.cli("write", create("later"), "bid")[0]["seq"] == 4
