@@ -21,7 +21,8 @@ The first guess was that a grant could be judged by `Policy::entitles`. A grant 
 
 ## What stays long
 
-Each change of owners is signed by the owners before it, so none can be left out. About 7,500 changes to 32 keys fill a message. Such a leave is cut at 4 MiB, which stops no member that hears a second voter.
+Each change of owners is signed by the owners before it, so none can be left out. About 7,500 changes to 32 keys fill a message. Such a leave comes in parts of 4 MiB, and the source gathers it anew for each, since it keeps no state for a catch-up.
+The question for a later part needs version 13. Until the stewards have raised that, a member gets only the first part, and needs a second voter to pass that gap.
 
 A backup holds a copy's leave in one frame of 8 MiB. A copy that needs a longer one is marked unusable, as one with no leave is.
 

@@ -13,11 +13,11 @@ A [leave](../leaves.md) held every setting of a retention, of owners and of reco
 
 ## Fix
 
-A leave holds at most ten settings of the retention, and only the recovery keys that were used and the latest. An answer takes no second leave past 1 MiB, and a single leave is cut at 4 MiB.
+A leave holds at most ten settings of the retention, and only the recovery keys that were used and the latest. An answer takes no second leave past 1 MiB, and a longer leave comes in parts of 4 MiB. Until the network is at version 13 only the first part comes, which is enough for a member that hears a second voter.
 
 ## Test
 
-`the_leaves_of_many_large_first_policies_take_several_answers` and `a_leave_that_is_longer_than_a_message_stops_no_catch_up` in the simulator. `a_few_entries_explain_all_that_a_whole_policy_does` holds short leaves against their whole policies.
+crates/sim/tests/traps/leaves.rs has many large first policies, and a leave that is longer than a message, with and without a second voter. `a_few_entries_explain_all_that_a_whole_policy_does` holds short leaves against their whole policies.
 
 ## Cost
 

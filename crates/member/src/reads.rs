@@ -138,6 +138,7 @@ pub enum Reading {
     Leave {
         fetch: Fetcher,
         namespaces: Vec<(NsId, Unapplied)>,
+        after: Seq,
         time: Time,
     },
     Roots {
@@ -388,8 +389,8 @@ impl Reading {
             Self::OldUses { fetch, ns, from } => {
                 Served::Member(fetch, Got::OldUses(ns, store::read_old_uses(disk, ns, from)?))
             }
-            Self::Leave { fetch, namespaces, time } => {
-                Served::Member(fetch, Got::Leave(grounds::leave(disk, namespaces)?, time))
+            Self::Leave { fetch, namespaces, after, time } => {
+                Served::Member(fetch, Got::Leave(grounds::leave(disk, namespaces, after)?, time))
             }
             Self::Roots { fetch, sizes } => {
                 let root =

@@ -391,6 +391,8 @@ pub enum Want {
     },
     /// The certified heads that the receiver has stored of these. It needs no stamp.
     Heads(Vec<NsId>),
+    /// The next part of a [`Got::Leave`] that was cut after this entry. It needs version 13, and no stamp.
+    LeaveAfter(NsId, Seq),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

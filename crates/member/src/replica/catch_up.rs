@@ -100,7 +100,7 @@ impl Replica {
         let time = self.latest_time(host);
         let mut answer = |got| host.out.post(fetch.envelope, MemberMessage::Fetched { token, got });
         let stands = stamp == self.stamp
-            || matches!((stamp, &want), (0, Want::Leave(_)))
+            || matches!((stamp, &want), (0, Want::Leave(_) | Want::LeaveAfter(..)))
             || matches!(
                 want,
                 Want::Witness(..)
@@ -115,6 +115,12 @@ impl Replica {
         if !stands || !self.raft.config().is_member(from) || !host.reads.has_room() {
             return answer(Got::Withdrawn);
         }
+        let leave = |namespaces: Vec<NsId>, after| {
+            let mut unapplied = self.left_by_earlier_terms();
+            let with_log = |ns| (ns, unapplied.remove(&ns).unwrap_or_default());
+            let namespaces = namespaces.into_iter().filter(|ns| may_copy(*ns)).map(with_log).collect();
+            Reading::Leave { fetch, namespaces, after, time }
+        };
         let reading = match want {
             Want::Witness(index) if index <= self.applied => {
                 let own = charter(self.committee, self.raft.config_at(self.applied));
@@ -166,12 +172,8 @@ impl Replica {
                 Reading::Heads { fetch, namespaces }
             }
             Want::OldUses(ns, from) if may_copy(ns) => Reading::OldUses { fetch, ns, from },
-            Want::Leave(mut namespaces) => {
-                namespaces.retain(|ns| may_copy(*ns));
-                let mut unapplied = self.left_by_earlier_terms();
-                let with_log = |ns| (ns, unapplied.remove(&ns).unwrap_or_default());
-                Reading::Leave { fetch, namespaces: namespaces.into_iter().map(with_log).collect(), time }
-            }
+            Want::Leave(namespaces) => leave(namespaces, 0),
+            Want::LeaveAfter(ns, after) => leave(vec![ns], after),
             Want::Explained { mut floors, time, whole_at } if self.raft.leader() == Some(from) => {
                 floors.retain(|(ns, _)| self.owns(*ns));
                 Reading::Explained { fetch, floors, time, is_whole: whole_at <= self.applied }

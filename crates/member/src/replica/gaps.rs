@@ -13,14 +13,16 @@ use super::witness::{ASK_EVERY, DOUBT_LASTS, Peers, VOTER_WAITS, Verdict};
 use crate::Event;
 use crate::host::Host;
 use crate::job::Work;
+use crate::messages::copies::Parts;
 use crate::messages::peer::{Got, MemberMessage, Offer, Span, Want};
 use crate::upkeep::grounds::Grounds;
-use keelway_format::{NsId, Seq, Time};
+use keelway_format::{Member, NsId, Seq, Time};
 use keelway_marks::{mark, rule};
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-/// The source may have a very long policy to read.
+/// The source may have a very long policy to read for each part of its leave.
 const GROUNDS_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -30,6 +32,9 @@ pub(super) struct Gaps {
     floors: BTreeMap<NsId, Seq>,
     /// The token under which the source's leave is being fetched and checked.
     asked: Option<u64>,
+    parts: Parts,
+    /// Whether all of that leave has come. Its check then takes as long as it needs.
+    has_come: bool,
     grounds: BTreeMap<NsId, Grounds>,
 }
 
@@ -59,10 +64,19 @@ impl Gaps {
         self.asked == Some(token)
     }
 
-    /// Takes the source's answer to the question about its leave, and has it checked.
-    pub fn take_leave(&mut self, got: Got, replica: &Replica, host: &mut Host) {
+    /// Takes the source's answer to the question about its leave, and has it checked once it is whole.
+    pub fn take_leave(&mut self, source: Member, got: Got, replica: &Replica, host: &mut Host) {
         let (Some(token), Got::Leave(leave, time)) = (self.asked, got) else { return self.asked = None };
-        host.out.job(Work::CheckLeave { committee: replica.committee, token, leave, time });
+        match self.parts.take(leave, host.version()) {
+            ControlFlow::Break(leave) => {
+                self.has_come = true;
+                host.out.job(Work::CheckLeave { committee: replica.committee, token, leave, time });
+            }
+            ControlFlow::Continue(want) => {
+                self.open.iter_mut().for_each(|inquiry| inquiry.since = host.now.elapsed);
+                host.out.post(replica.envelope(source), MemberMessage::Fetch { stamp: 0, token, want });
+            }
+        }
     }
 
     pub fn checked(&mut self, token: u64, grounds: Vec<(NsId, Grounds)>) {
@@ -112,6 +126,7 @@ impl Gaps {
             inquiry.asked_for_leave = Some(is_needed);
             let (token, mut namespaces) = (*self.asked.insert(host.out.token()), namespaces());
             namespaces.dedup();
+            (self.parts, self.has_come) = Default::default();
             let fetch = MemberMessage::Fetch { stamp: offer.stamp, token, want: Want::Leave(namespaces) };
             host.out.post(replica.envelope(peers.source), fetch);
         }
@@ -120,7 +135,9 @@ impl Gaps {
             mark("core.gap_has_no_witness");
             return Verdict::Waits(Some(now));
         }
-        if inquiry.since + if is_needed && self.asked.is_some() { GROUNDS_WAIT } else { DOUBT_LASTS } <= now {
+        let awaits_grounds = is_needed && self.asked.is_some();
+        let is_over = inquiry.since + if awaits_grounds { GROUNDS_WAIT } else { DOUBT_LASTS } <= now;
+        if is_over && !(awaits_grounds && self.has_come) {
             mark("core.gap_unconfirmed");
             if inquiry.is_denied || (inquiry.asked_for_leave == Some(true) && self.grounds.contains_key(&ns))
             {

@@ -212,7 +212,7 @@ impl Replica {
         if let Some(mut import) =
             self.import.take_if(|import| import.peers.source == from && import.gaps.awaits(token))
         {
-            import.gaps.take_leave(got, self, host);
+            import.gaps.take_leave(from, got, self, host);
             return self.import = Some(import);
         }
         let Some(import) = self.import.as_mut() else { return };

@@ -12,12 +12,13 @@ use super::Replica;
 use crate::Event;
 use crate::host::{BUSY_RETRY_MS, Host};
 use crate::messages::batch::Batch;
-use crate::messages::copies::Leave;
+use crate::messages::copies::{Leave, Parts};
 use crate::messages::peer::{Got, MemberMessage, Want};
 use keelway_format::{Decline, Member, NotYet, NsId, PublicKey, Seq};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Entry, Index, Message, Term};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 /// Data that is still uncommitted after this long cannot be committed without this member.
@@ -40,8 +41,10 @@ struct Owed {
 }
 
 /// The floors that wait for their leave, and where the list of them goes on.
+#[derive(Default)]
 struct Drops {
     floors: BTreeMap<NsId, Seq>,
+    parts: Parts,
     next: Option<NsId>,
 }
 
@@ -207,7 +210,7 @@ impl Replica {
             others.retain(|member| member.node != self.seat.member.node);
             self.room.has_one_source = others.len() == 1 || !rule("core.drops_have_a_witness");
             for member in others {
-                let all = Drops { floors: BTreeMap::new(), next: Some(*self.committee.ids().start()) };
+                let all = Drops { next: Some(*self.committee.ids().start()), ..Drops::default() };
                 self.ask_about(member, all, host);
             }
         }
@@ -219,6 +222,10 @@ impl Replica {
             Some(from) if host.is_full() => Want::Dropped(from),
             _ => return,
         };
+        self.ask_for(member, want, drops, host);
+    }
+
+    fn ask_for(&mut self, member: Member, want: Want, drops: Drops, host: &mut Host) {
         let token = host.out.token();
         self.room.asked.insert(member, (token, drops));
         self.room.ask_at = host.now.elapsed + host.tuning.retain_every;
@@ -234,9 +241,13 @@ impl Replica {
         let Some((_, mut drops)) = self.room.asked.remove(&member) else { return };
         match got {
             Got::Floors { floors, next } if drops.floors.is_empty() => {
-                drops = Drops { floors: self.seconded(member, floors), next }
+                drops = Drops { floors: self.seconded(member, floors), next, ..drops }
             }
             Got::Leave(leave, _) if leave.iter().any(|one| drops.floors.contains_key(&one.ns)) => {
+                let leave = match drops.parts.take(leave, host.version()) {
+                    ControlFlow::Break(whole) => whole,
+                    ControlFlow::Continue(want) => return self.ask_for(member, want, drops, host),
+                };
                 for Leave { ns, entries, .. } in leave {
                     if let Some(floor) = drops.floors.remove(&ns) {
                         self.drop_below(ns, floor, entries, host);
@@ -245,6 +256,7 @@ impl Replica {
             }
             _ if drops.floors.is_empty() => return,
             _ => {
+                drops.parts = Parts::default();
                 for (ns, floor) in std::mem::take(&mut drops.floors) {
                     self.drop_below(ns, floor, Vec::new(), host);
                 }

@@ -96,14 +96,20 @@ fn read_policy(disk: &Disk, ns: NsId, mut take: impl FnMut(Entry)) -> Result<usi
 }
 
 /// This disk's leave for what it has dropped of the first few namespaces. That of the first may be only a part.
-pub(crate) fn leave(disk: &Disk, namespaces: Vec<(NsId, Unapplied)>) -> Result<Vec<Leave>, StoreError> {
+/// It has no entry up to `after`.
+pub(crate) fn leave(
+    disk: &Disk,
+    namespaces: Vec<(NsId, Unapplied)>,
+    after: Seq,
+) -> Result<Vec<Leave>, StoreError> {
     let (mut all, mut read, mut sent) = (Vec::new(), 0, 0);
     for (ns, Unapplied { changes, bytes }) in namespaces {
         let mut gathering = Gathering::default();
         read += read_policy(disk, ns, |entry| gathering.add(entry))?;
         changes.into_iter().for_each(|entry| gathering.add(entry));
         // A recovery may have lost the trim that this disk's floor rests on.
-        let entries = gathering.join(store::kept_leave(disk, ns)?);
+        let mut entries = gathering.join(store::kept_leave(disk, ns)?);
+        entries.retain(|entry| after < entry.seq);
         let mut leave = Leave { ns, entries, bytes: store::held_bytes(disk, ns)? + bytes };
         if rule("core.leaves_are_bounded") {
             leave.cut();

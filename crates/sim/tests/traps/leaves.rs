@@ -108,3 +108,12 @@ fn a_leave_that_is_longer_than_a_message_stops_no_catch_up() {
         stage.end()
     });
 }
+
+#[test]
+fn a_member_that_hears_only_its_leader_fetches_all_of_such_a_leave() {
+    needs("core.leaves_come_in_parts", STUCK, || {
+        let mut stage = after_many_owners()?;
+        c_takes_over_from_b(&mut stage)?;
+        stage.end()
+    });
+}
