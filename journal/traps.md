@@ -105,6 +105,7 @@ The other files in that folder hold scripts of the same form for self-repair, ov
 | `leaves.rs` | A lone voter passes a gap that a group's admin has made | `recover.leaves_prove_admins` | The committee stops |
 | | Long leaves fit their messages | `core.leaves_are_bounded` | A message is over the limit |
 | | A lone voter fetches every part of one | `core.leaves_come_in_parts` | The committee stops |
+| `withdrawals.rs` | A write that only a renewed grant allows waits for version 13 | `core.renewals_wait_for_the_version` | A member of 0.6.0 would reject it |
 | `traffic.rs` | The leader's messages do not grow from 15 gateways to 75 | `gateway.busy_writes_use_a_member` | They double, and grow |
 | | The lead goes to the shortest path, and stays | `core.leaders_take_the_shortest_path`, `core.jitter_moves_no_leader` | It stays far away; it changes twice a second |
 | | It moves soon though the opening spoils the first round trips | `core.opening_surveys_thin_out` | It moves 5 s later |

@@ -100,6 +100,7 @@ pub struct Policy {
     recovery: Option<Hash>,
     grants: BTreeMap<PublicKey, Vec<Grant>>,
     spares: BTreeMap<PublicKey, Vec<Grant>>,
+    renewals: BTreeMap<PublicKey, Vec<Grant>>,
     revocations: BTreeMap<PublicKey, Vec<(Seq, Grants)>>,
     revoking_entries: BTreeSet<Seq>,
     withdrawals: BTreeMap<PublicKey, Vec<Withdrawal>>,
@@ -137,6 +138,7 @@ impl Policy {
             recovery: None,
             grants: BTreeMap::new(),
             spares: BTreeMap::new(),
+            renewals: BTreeMap::new(),
             revocations: BTreeMap::new(),
             revoking_entries: BTreeSet::new(),
             withdrawals: BTreeMap::new(),
@@ -432,8 +434,10 @@ impl Policy {
             (Rank::Owner, _) => !self.is_owner(key),
             (rank @ (Rank::Overseer | Rank::Admin), _) => below(rank),
             (Rank::Inviter, Signers::Key(inviter, _)) => {
-                let all_its_own =
-                    !standing.is_empty() && standing.iter().all(|grant| grant.issuer == Some(*inviter));
+                let is_its_own = |grant: &Grant| grant.issuer == Some(*inviter);
+                let all_its_own = (!standing.is_empty()
+                    || self.standing_in(&self.renewals, key).any(is_its_own))
+                    && standing.iter().copied().all(is_its_own);
                 below(Rank::Inviter) && all_its_own && !self.open
             }
             _ => false,
@@ -529,19 +533,40 @@ impl Policy {
     fn grant(&mut self, key: PublicKey, grant: Grant) {
         let is_alike = |old: &&Grant| old.role == grant.role;
         let held: Vec<_> = self.standing(&key).filter(is_alike).collect();
-        let spares: Vec<_> = self.standing_spares(&key).filter(is_alike).collect();
+        let spares: Vec<_> = self.standing_in(&self.spares, &key).filter(is_alike).collect();
         let fits = |all: &[&Grant]| all.len() < ISSUERS && all.iter().all(|old| old.issuer != grant.issuer);
         let is_repeat = held.iter().any(|old| old.issuer == grant.issuer && !old.is_invited);
         if fits(&held) {
             self.grants.entry(key).or_default().push(grant);
         } else if !grant.is_invited && !is_repeat && rank_of(grant.role) == Rank::None && fits(&spares) {
             self.spares.entry(key).or_default().push(grant);
+        } else if !grant.is_invited && rank_of(grant.role) == Rank::None {
+            let renewals: Vec<_> = self.standing_in(&self.renewals, &key).filter(is_alike).collect();
+            let all = held.iter().chain(&spares).chain(&renewals);
+            let earlier: Vec<_> = all.filter(|old| old.issuer == grant.issuer && !old.is_invited).collect();
+            let is_news = !earlier.is_empty() && earlier.iter().all(|old| self.may_outlast(&grant, old));
+            if is_news && renewals.len() < ISSUERS {
+                self.renewals.entry(key).or_default().push(grant);
+            }
         }
     }
 
-    fn standing_spares(&self, key: &PublicKey) -> impl Iterator<Item = &Grant> {
-        let spares = self.spares.get(key).into_iter().flatten();
-        spares.filter(|grant| self.stands(grant) && !self.has_ended(key, grant, Seq::MAX))
+    /// Whether a grant rests on a right that its issuer lacked when it made `old`.
+    fn may_outlast(&self, grant: &Grant, old: &Grant) -> bool {
+        let Some(issuer) = old.issuer.filter(|_| !old.by_owner) else { return false };
+        let is_later = |above: &Grant| old.at < above.at && rank_of(above.role) > Rank::None;
+        grant.by_owner
+            || grant.by_overseer != old.by_overseer
+            || (grant.by_overseer.is_none() && self.standing(&issuer).any(is_later))
+    }
+
+    fn standing_in<'a>(
+        &'a self,
+        list: &'a BTreeMap<PublicKey, Vec<Grant>>,
+        key: &'a PublicKey,
+    ) -> impl Iterator<Item = &'a Grant> {
+        let grants = list.get(key).into_iter().flatten();
+        grants.filter(|grant| self.stands(grant) && !self.has_ended(key, grant, Seq::MAX))
     }
 
     fn set_owners(&mut self, owners: &Owners) {
@@ -584,8 +609,9 @@ impl Policy {
     }
 
     fn holds(&self, key: &PublicKey, wanted: impl Fn(Role) -> bool) -> bool {
+        let lesser = self.standing_in(&self.spares, key).chain(self.standing_in(&self.renewals, key));
         self.revoked_at(key).is_none()
-            && (self.standing(key).chain(self.standing_spares(key)).any(|grant| wanted(grant.role))
+            && (self.standing(key).chain(lesser).any(|grant| wanted(grant.role))
                 || (wanted(Role::Admin) && self.appointment(key).is_some()))
     }
 

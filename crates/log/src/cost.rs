@@ -193,16 +193,6 @@ impl Policy {
         }
     }
 
-    /// False if the write grants a role that some key holds from too many other issuers.
-    fn keeps_grants_of(&self, write: &Write) -> bool {
-        write.body.action.changes().iter().all(|change| {
-            let issuer =
-                write.signatures().next().filter(|_| write.signatures().count() == 1).map(|one| one.0);
-            let has_room = |key| change.roles().iter().all(|role| self.keys.has_room(key, *role, issuer));
-            change.granted_keys().iter().all(has_room)
-        })
-    }
-
     /// How many items it holds.
     pub fn items(&self) -> u64 {
         self.size.items

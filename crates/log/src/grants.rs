@@ -5,6 +5,7 @@
 //! owners. A grant that has fallen never stands again.
 
 mod oversight;
+mod renewals;
 mod withdrawals;
 
 use crate::table::{Row, Table};
@@ -73,6 +74,23 @@ struct Grant {
     is_invited: bool,
     /// Whether it is an appointment as an overseer. That takes none of the record's places.
     oversees: bool,
+    /// See [`renewals`].
+    renews: bool,
+}
+
+impl Grant {
+    fn new(role: Role, issuer: Issuer, at: Seq) -> Self {
+        Self { at, issuer, role, is_invited: false, oversees: false, renews: false }
+    }
+}
+
+/// What a new grant does to its key's lists.
+enum Effect {
+    Record(SmallVec<[Grant; 1]>),
+    Spares(SmallVec<[Grant; 1]>),
+    /// An earlier grant lasts at least as long.
+    Repeat,
+    NoRoom,
 }
 
 /// All that the log says about one key.
@@ -154,13 +172,10 @@ impl Keys {
     }
 
     /// Whether a grant by `issuer` would be kept, or is there already.
-    pub fn has_room(&self, key: &PublicKey, role: Role, issuer: Option<PublicKey>) -> bool {
-        let fits = |grants: &[Grant]| {
-            let held = || self.standing(grants.iter().filter(|grant| grant.role == role && !grant.oversees));
-            held().count() < GRANTS_PER_ROLE || held().any(|right| right.issuer == issuer)
-        };
-        self.table.get(key).is_none_or(|record| fits(&record.grants))
-            || (Rank::from(role) == Rank::None && fits(self.spare(key)))
+    pub fn has_room(&self, key: &PublicKey, role: Role, issuer: Issuer) -> bool {
+        let effect =
+            |record: &Record| self.effect_on(&record.grants, key, Grant::new(role, issuer, Seq::MAX));
+        !matches!(self.table.get(key).map(effect), Some(Effect::NoRoom))
     }
 
     /// The grants to this key that stand, oldest first.
@@ -187,12 +202,7 @@ impl Keys {
     /// The recursion ends because each step goes up a rank.
     fn stands(&self, grant: &Grant) -> bool {
         let Some(issuer) = grant.issuer.row().map(|row| &self.table[row]) else { return true };
-        let entitled = |basis: &Grant| {
-            !basis.oversees
-                && basis.at < grant.at
-                && Rank::from(basis.role) > Rank::from(grant.role)
-                && self.stands(basis)
-        };
+        let entitled = |basis: &Grant| self.backs(basis, grant);
         grant.at <= issuer.trusted_until
             && match grant.issuer {
                 Issuer::Owners | Issuer::Owner(_) => true,
@@ -203,29 +213,59 @@ impl Keys {
             }
     }
 
+    /// Whether a delegate's `grant` rests on `basis`, which is a grant to that delegate.
+    fn backs(&self, basis: &Grant, grant: &Grant) -> bool {
+        !basis.oversees
+            && basis.at < grant.at
+            && Rank::from(basis.role) > Rank::from(grant.role)
+            && self.stands(basis)
+    }
+
     pub fn grant(&mut self, key: &PublicKey, role: Role, issuer: Issuer, at: Seq, is_invited: bool) {
         self.has_guests |= is_invited;
         let row = self.table.row(key);
-        let (grant, held) =
-            (Grant { at, issuer, role, is_invited, oversees: false }, &self.table[row].grants);
-        let is_repeat = |old: &Grant| {
-            !old.is_invited && (old.role, old.issuer.row()) == (role, issuer.row()) && self.stands(old)
-        };
-        if let Some(grants) = self.with(held, grant) {
-            self.table[row].grants = grants;
-        } else if !is_invited
-            && Rank::from(role) == Rank::None
-            && !held.iter().any(is_repeat)
-            && let Some(grants) = self.with(self.spare(key), grant)
-        {
-            self.spare.insert(*key, grants);
+        match self.effect_on(
+            &self.table[row].grants,
+            key,
+            Grant { is_invited, ..Grant::new(role, issuer, at) },
+        ) {
+            Effect::Record(grants) => self.table[row].grants = grants,
+            Effect::Spares(grants) => _ = self.spare.insert(*key, grants),
+            Effect::Repeat | Effect::NoRoom => {}
         }
+    }
+
+    /// `held` is the key's record.
+    fn effect_on(&self, held: &[Grant], key: &PublicKey, new: Grant) -> Effect {
+        if let Some(grants) = self.with(held, new) {
+            return Effect::Record(grants);
+        }
+        let is_earlier = |old: &&Grant| {
+            !(old.is_invited || old.oversees)
+                && (old.role, old.issuer.row()) == (new.role, new.issuer.row())
+                && self.stands(old)
+        };
+        let may_be_spare = !new.is_invited && Rank::from(new.role) == Rank::None;
+        if may_be_spare
+            && !held.iter().any(|old| is_earlier(&old))
+            && let Some(grants) = self.with(self.spare(key), new)
+        {
+            return Effect::Spares(grants);
+        }
+        let earlier = || held.iter().chain(self.spare(key)).filter(is_earlier);
+        if earlier().any(|old| self.covers(old, &new)) {
+            return Effect::Repeat;
+        }
+        let may_renew = may_be_spare && earlier().next().is_some();
+        may_renew.then(|| self.renewed(key, new)).flatten().map_or(Effect::NoRoom, Effect::Spares)
     }
 
     /// The grants that stand and a new one, unless that records nothing beside them.
     fn with(&self, grants: &[Grant], new: Grant) -> Option<SmallVec<[Grant; 1]>> {
         let mut grants = SmallVec::from_iter(grants.iter().filter(|grant| self.stands(grant)).copied());
-        let held = || grants.iter().filter(|grant: &&Grant| grant.role == new.role && !grant.oversees);
+        let held = || {
+            grants.iter().filter(|grant: &&Grant| grant.role == new.role && !grant.oversees && !grant.renews)
+        };
         if held().count() >= GRANTS_PER_ROLE || held().any(|grant| grant.issuer.row() == new.issuer.row()) {
             return None;
         }

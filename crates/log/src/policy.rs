@@ -56,6 +56,11 @@ fn fields_of(change: &Change) -> u32 {
     change.settings().iter().fold(0, |fields, setting| fields | 1 << encode(setting)[0])
 }
 
+fn sole_signer(write: &Write) -> Option<PublicKey> {
+    let mut signers = write.signatures();
+    signers.next().filter(|_| signers.next().is_none()).map(|(key, _)| key)
+}
+
 impl Policy {
     /// The name in the first policy.
     pub fn name(&self) -> &str {
@@ -454,8 +459,13 @@ impl Policy {
     }
 
     fn issuer(&mut self, key: &PublicKey) -> Issuer {
-        let row = self.keys.table.row(key);
-        match self.keys.appointment(&self.keys.table[row]) {
+        self.keys.table.row(key);
+        self.as_issuer(key)
+    }
+
+    fn as_issuer(&self, key: &PublicKey) -> Issuer {
+        let row = self.keys.table.row_for(key);
+        match self.keys.table.get(key).and_then(|record| self.keys.appointment(record)) {
             _ if self.rank_of(key) == Rank::Owner => Issuer::Owner(row),
             Some(appointment) => Issuer::Overseer(row, appointment),
             None => Issuer::Delegate(row),
@@ -463,11 +473,16 @@ impl Policy {
     }
 
     fn issuer_of(&mut self, write: &Write) -> Issuer {
-        let mut signers = write.signatures();
-        match (signers.next(), signers.next()) {
-            (Some((key, _)), None) => self.issuer(&key),
-            _ => Issuer::Owners,
-        }
+        sole_signer(write).map_or(Issuer::Owners, |key| self.issuer(&key))
+    }
+
+    /// False if the write grants a role that some key's lists have no room for.
+    pub(crate) fn keeps_grants_of(&self, write: &Write) -> bool {
+        write.body.action.changes().iter().all(|change| {
+            let issuer = sole_signer(write).map_or(Issuer::Owners, |key| self.as_issuer(&key));
+            let has_room = |key| change.roles().iter().all(|role| self.keys.has_room(key, *role, issuer));
+            change.granted_keys().iter().all(has_room)
+        })
     }
 
     fn rotate(&mut self, owners: &Owners, seq: Seq) {

@@ -193,7 +193,8 @@ impl Policy {
         let outranks = |record: &Record| !record.former_owner && self.keys.rank(record) < rank;
         let is_own_guest = |record: &Record| {
             let mut rights = self.keys.rights(record).peekable();
-            rights.peek().is_some() && rights.all(|right| right.issuer == signer)
+            (rights.peek().is_some() || self.keys.has_renewal_by(target, signer))
+                && rights.all(|right| right.issuer == signer)
         };
         !self.is_owner(target)
             && match rank {

@@ -64,6 +64,11 @@ impl<T: Default> Table<T> {
         }
     }
 
+    /// The key's row, or the one that it would get next, which nothing may be read from.
+    pub fn row_for(&self, key: &PublicKey) -> Row {
+        self.find(key, self.hash(key)).unwrap_or(Row(self.len() as u32))
+    }
+
     /// The key's row, which is added if it is new.
     pub fn row(&mut self, key: &PublicKey) -> Row {
         let hash = self.hash(key);

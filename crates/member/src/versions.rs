@@ -64,6 +64,14 @@ pub fn is_too_new(write: &Write, network: Version) -> bool {
     network < LATEST && network.max(FIRST) < since(write) && rule("core.batches_wait_for_the_version")
 }
 
+/// Whether a member of a network at this version may reject a write that `log` accepts.
+#[inline]
+pub(crate) fn is_newly_allowed(write: &Write, log: &keelway_log::Log, network: Version) -> bool {
+    network < V0_7
+        && log.policy().is_some_and(|policy| policy.rests_on_renewal(write))
+        && rule("core.renewals_wait_for_the_version")
+}
+
 /// Fails if a release that speaks up to `spoken` is too old for data at the version `found`.
 pub(crate) fn check(found: Version, spoken: Version) -> Result<Version, StoreError> {
     let is_known = found <= spoken || !rule("core.old_releases_refuse_raised_data");

@@ -84,13 +84,7 @@ impl Keys {
     pub fn appoint(&mut self, app: NsId, keys: &[PublicKey], issuer: Issuer, at: Seq) {
         self.vacate(app);
         let appointment = self.oversight.appointments.len() as u32;
-        self.oversight.appointments.push(Grant {
-            at,
-            issuer,
-            role: Role::Admin,
-            is_invited: false,
-            oversees: true,
-        });
+        self.oversight.appointments.push(Grant { oversees: true, ..Grant::new(Role::Admin, issuer, at) });
         self.fill(app, Office { appointment, ..Office::default() }, keys);
     }
 

@@ -238,3 +238,56 @@ fn a_grant_that_a_leader_has_room_for_outlasts_the_other_issuers() {
         assert!(!room.policy().has_role(&public(6), role));
     }
 }
+
+fn has_room(room: &mut Room, signer: u8, action: Action) -> bool {
+    let write = room.write(&[signer], action);
+    room.log.has_room_for(&write, 1 << 20)
+}
+
+#[test]
+fn a_second_grant_stands_on_the_right_that_its_issuer_has_gained_since_the_first() {
+    let co_owner = Action::change(Change::SetOwners(Owners::new(1, keys(&[OWNER, INVITER]))));
+    for (promotion, role) in [grant(Inviter, &[INVITER]), grant(Admin, &[INVITER]), co_owner]
+        .into_iter()
+        .flat_map(|promotion| [(promotion.clone(), Writer), (promotion, Reader)])
+    {
+        let mut room = staffed();
+        room.must(&[INVITER], grant(role, &[6, 7, 8]));
+        room.must(&[OWNER], promotion);
+        for _ in 0..2 * GRANTS_PER_ROLE {
+            assert!(has_room(&mut room, INVITER, grant(role, &[6, 7])));
+            room.must(&[INVITER], grant(role, &[6, 7]));
+        }
+        let write = room.write(&[6], bid());
+        assert!(!room.policy().rests_on_renewal(&write));
+        room.must(&[OWNER], revoke(&[ADMIN], Grants::Fall));
+        assert_eq!([6, 7, 8].map(|key| room.policy().has_role(&public(key), role)), [true, true, false]);
+        assert_eq!(room.policy().rests_on_renewal(&write), role == Writer);
+        room.must(&[INVITER], revoke(&[7], Grants::Stand));
+        room.must(&[OWNER], withdraw(&[role], &[6]));
+        assert!(!room.policy().has_role(&public(6), role));
+    }
+}
+
+#[test]
+fn a_renewal_takes_no_place_that_a_stored_log_gave_to_another_issuer() {
+    let (mut room, others) = (staffed(), Vec::from_iter(10..9 + 2 * GRANTS_PER_ROLE as u8));
+    room.must(&[OWNER], grant(Inviter, &others));
+    room.must(&[INVITER], grant(Writer, &[6]));
+    room.must(&[OWNER], grant(Inviter, &[INVITER]));
+    for issuer in [&[INVITER], &others[..]].concat() {
+        room.must(&[issuer], grant(Writer, &[6]));
+    }
+    room.must(&[OWNER], revoke(&[&[INVITER], &others[..others.len() - 1]].concat(), Grants::Fall));
+    room.must(&[6], bid());
+}
+
+#[test]
+fn a_leader_has_no_room_for_a_second_grant_of_a_rank_that_would_fall_with_the_first() {
+    let mut room = staffed();
+    assert!(has_room(&mut room, ADMIN, grant(Inviter, &[INVITER])));
+    room.must(&[OWNER], Action::change(Change::SetOwners(Owners::new(1, keys(&[OWNER, ADMIN])))));
+    assert!(!has_room(&mut room, ADMIN, grant(Inviter, &[INVITER])));
+    room.must(&[ADMIN], withdraw(&[Inviter], &[INVITER]));
+    assert!(has_room(&mut room, ADMIN, grant(Inviter, &[INVITER])));
+}

@@ -367,6 +367,9 @@ impl Lead {
                 _ if versions::is_too_new(write, draft.version) => {
                     draft.decline(&ask, Decline::NotYet(NotYet::NetworkOutdated));
                 }
+                Decision::Accept if versions::is_newly_allowed(write, &growing.tip.log, draft.version) => {
+                    draft.decline(&ask, Decline::NotYet(NotYet::NetworkOutdated));
+                }
                 Decision::Final(verdict) if growing.tip.is_past_recall(write, verdict, time, any_floor) => {
                     draft.decline(&ask, Decline::NotYet(NotYet::Forgotten));
                 }

@@ -45,6 +45,35 @@ fn withdrawals_and_grants_since_them_wait_for_the_version() {
 }
 
 #[test]
+fn a_write_that_only_a_renewed_grant_allows_waits_for_the_version() {
+    const WAITS: &str = "no follower of the older release is sent a write that it would reject";
+    needs("core.renewals_wait_for_the_version", WAITS, || {
+        let mut stage = crate::upgrades::rolled()?;
+        let [admin, desk, bidder] = [(); 3].map(|()| stage.new_key());
+        let (user, owner, ns) = (stage.via(A), stage.app.owner.clone(), stage.app.ns);
+        let (inviter, writer) = ((Role::Inviter, &desk), (Role::Writer, &bidder));
+        for (issuer, (role, key)) in [
+            (&owner, (Role::Admin, &admin)),
+            (&admin, inviter),
+            (&desk, writer),
+            (&owner, inviter),
+            (&desk, writer),
+        ] {
+            stage.save(user, ns, issuer, Action::change(Change::grant([role], vec![key.public()])))?;
+        }
+        stage.change(Change::Revoke { keys: vec![admin.public()], grants: keelway_format::Grants::Fall })?;
+        stage.bidder = bidder;
+        let bid = stage.signed_bid("on the second grant", 200_000);
+        expect(stage.offer(D, &bid)? == Outcome::NotYet(NotYet::NetworkOutdated), WAITS)?;
+        stage.install(G, crate::upgrades::OLD + 1);
+        stage.raise(A)?;
+        stage.demand("all hear of it", |world| [A, D].iter().all(|node| knows_raise(world, *node)))?;
+        expect(matches!(stage.offer(D, &bid)?, Outcome::Saved(_)), "it is saved after the raise")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_member_that_catches_up_past_a_trim_lets_no_old_grant_land() {
     const OLD: &str = "the old grant is turned away";
     needs("old-grants-give-nothing-back", OLD, || {
