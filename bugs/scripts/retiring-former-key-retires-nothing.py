@@ -19,4 +19,7 @@ with Network(5, ("--no-tickets",), STILL) as net:
     code, out, why = net.text("node", "retire", key, "--key", "op-n1")
     rows = [line.split() for line in net.text("status", "--nodes")[1].split("\n")]
     standing = [row[3] for row in rows if row[:2] == ["n1", "op-n1"]]
-    finish(code == 0 and "serving" in standing, f"it exits {code} with {last(out or why)!r}, and `status` lists n1 as {standing}")
+    finish(
+        code == 0 and "serving" in standing,
+        f"it exits {code} with {last(out or why)!r}, and `status` lists n1 as {standing}",
+    )

@@ -27,9 +27,15 @@ with Network(3, THREE, STILL) as net:
     wait(lambda: behind(admissions[-1]) <= 0, 30) or setup_failed("the nodes have not read the admissions")
     for name in operators:
         key = keelway.Key.load(net.home / f"home/keys/{name}.key")
-        with keelway.connect([node.url for node in net.nodes], net.id, key=key) as client, client.writer(net.id) as writer:
+        with (
+            keelway.connect([node.url for node in net.nodes], net.id, key=key) as client,
+            client.writer(net.id) as writer,
+        ):
             for _ in range(19_000):
                 writer.write(bytes([KIND, 0]) + os.urandom(32) + bytes(8))
     removal = net.ok("operator", "remove", "op0", "--key", "steward", "--timeout", "60s")[0]["seq"]
     wait(lambda: behind(removal) <= 0, 30)
-    finish(behind(removal) > 0, f"up to 30 s after the removal at {removal}, the slowest node is {behind(removal)} entries behind")
+    finish(
+        behind(removal) > 0,
+        f"up to 30 s after the removal at {removal}, the slowest node is {behind(removal)} entries behind",
+    )
