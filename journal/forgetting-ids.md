@@ -27,7 +27,7 @@ An entry in the committee's log could make them forget together, but it would ne
 ## What is weaker
 
 - An ordered writer names its last saved write however long it has been idle, and gets `Forgotten` once that is trimmed and old. The clients then sign the same ID again without it. A writer of an earlier release fails, and the program must open a new one.
-- Catch-up checks that a copy has an ID for each trimmed entry. It can now do so only past the forgotten ones, so a named ID that its source had lost down there would go unnoticed.
+- Catch-up checks that a copy has an ID for each trimmed entry. It can now do so only past the forgotten ones, so a named ID that its source had lost down there would [go unnoticed](bugs/copy-lacks-a-named-id.md).
 - A new backup proved by those IDs that it continues an old one. Once they are gone, it needs the same era, and the old one's last ID if that remains.
 - A write that never landed is `Forgotten` too, and not `Expired`, if its deadline lies among the forgotten ones. `keelway fate` then searches what is left of the log.
 - A client whose clock is over an hour behind signs such deadlines, and used to learn the time from the refusal. Rust now asks for a certified time first, as TypeScript did already. A Rust or Python client of an earlier release cannot write if its clock is behind by more than both an hour and what the log keeps.

@@ -28,7 +28,7 @@ fn has_forgotten(stage: &Stage, node: usize) -> bool {
 }
 
 /// Trims, and lets so much time pass that A forgets. A trim that drops nothing more wakes the cleaner.
-fn trim_and_age(stage: &mut Stage, floor: Seq) -> Verdict {
+pub fn trim_and_age(stage: &mut Stage, floor: Seq) -> Verdict {
     stage.change(Change::Trim { floor })?;
     stage.run_for(ms(limits::TRIMMED_IDS_KEPT_MS + 1_800_000))?;
     stage.change(Change::Trim { floor })?;
