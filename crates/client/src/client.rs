@@ -37,6 +37,7 @@ pub struct Client {
     pub(crate) timeout: Duration,
     pub(crate) accept_era: Era,
     pub(crate) lost_revocations: Arc<crate::lost::LostRevocations>,
+    pub(crate) calls: Arc<Mutex<crate::withdrawals::CallOrder>>,
 }
 
 #[derive(Debug)]
@@ -104,6 +105,7 @@ impl Client {
             timeout,
             accept_era,
             lost_revocations: Arc::default(),
+            calls: Arc::default(),
         })
     }
 
@@ -295,6 +297,7 @@ impl Client {
 
     /// As [`Client::send`]. `done` runs once, on the connection's task, and must not block.
     pub fn send_with(&self, draft: Draft, done: impl FnOnce(Written) + Send + 'static) {
+        self.note_withdrawal(&draft);
         if self.accept_era > 0 && matches!(draft.action, Action::Create(_)) {
             return self.create_and_resume(draft, done);
         } else if crate::early_close::sets_closing(&draft.action) {

@@ -42,7 +42,7 @@ import { recover, type Recovered } from "./recovery.js";
 import { namingWhatWasKept, resumption } from "./resumption.js";
 import { Session } from "./session.js";
 import { Outbox, type Store } from "./store.js";
-import { giveBack } from "./withdrawals.js";
+import { CallOrder, longAgoIfTrimmed } from "./withdrawals.js";
 import { Writer } from "./writer.js";
 
 const TIMEOUT_MS = 30_000;
@@ -148,6 +148,7 @@ export class Client {
   /** The writes that an earlier run left in the outbox, oldest first. They have been sent again. */
   recovered: Recovered[] = [];
   private readonly session: Session;
+  private readonly calls = new CallOrder();
 
   private constructor(
     private readonly options: Options,
@@ -400,6 +401,7 @@ export class Client {
     options: WriteOptions,
   ): Promise<Written> {
     const as = { key: [this.signer(options)].flat()[0]!, timeoutMs: options.timeoutMs };
+    this.calls.note(this.id(ns), asked);
     if (this.id(ns) === this.network || !mayNeedSweep(asked, as.key.public)) return writing;
     const change = structuredClone(asked);
     return writing.then((written) => sweepAfter(this, this.id(ns), change, as, written));
@@ -414,7 +416,9 @@ export class Client {
     checkPublic("keys" in change ? change.keys : "owners" in change ? change.owners.keys : []);
     const asked = structuredClone(change);
     if (isGrant(asked))
-      return this.give(ns, options, (options) => this.send(ns, { kind: "change", change: asked }, options));
+      return this.give(ns, asked, options, (options) =>
+        this.send(ns, { kind: "change", change: asked }, options),
+      );
     const send = (change: Change, id = options.id, reading?: Reading) =>
       this.send(ns, { kind: "change", change }, { ...options, id, reading });
     if (thaws(asked) && options.expectSeq === undefined)
@@ -449,7 +453,7 @@ export class Client {
     only(options, ...WRITE, "role");
     const grant = (keys: string[]) => grantOf([options.role ?? "writer"].flat(), keys);
     const all = [keys].flat();
-    return this.give(ns, options, (options) => this.inParts(ns, all, grant, options));
+    return this.give(ns, grant(all), options, (options) => this.inParts(ns, all, grant, options));
   }
 
   /** Takes roles from public keys, by default all. They can be granted again, and what they have granted stands. */
@@ -475,23 +479,25 @@ export class Client {
 
   private give(
     ns: string,
+    grant: Change,
     given: WriteOptions,
     send: (options: WriteOptions & Since) => Promise<Written>,
   ): Promise<Written> {
-    const options = { ...given };
-    const readHead = async () => {
-      const head = await this.head(ns, {
-        key: [this.signer(options)].flat()[0],
-        timeoutMs: options.timeoutMs,
-      });
+    const [options, calledAt] = [{ ...given }, performance.now()];
+    const as = { key: [this.signer(options)].flat()[0], timeoutMs: options.timeoutMs };
+    const timeOf = async (seq: number) => {
+      for await (const { time } of await this.read(ns, { ...as, from: seq, to: seq })) return time;
+      return Infinity;
+    };
+    const look = async (at: number) => {
+      const [head, time] = await Promise.all([this.head(ns, as), timeOf(at).catch(longAgoIfTrimmed)]);
       // An expected number stays one of the caller's era.
       const { expectSeq, era = 0 } = plainNumbers(this.id(ns), options);
-      return expectSeq === undefined || era === head.era ? head : undefined;
+      return expectSeq === undefined || era === head.era ? { head, time } : undefined;
     };
-    return send(options).then((first) =>
-      giveBack(first, readHead, ({ era, lastSeq }) =>
-        send({ ...options, id: options.id ?? first.id, era, since: lastSeq }),
-      ),
+    const sending = send(options);
+    return this.calls.giveBack(this.id(ns), grant, calledAt, sending, look, (first, era, since) =>
+      send({ ...options, id: options.id ?? first.id, era, since }),
     );
   }
 

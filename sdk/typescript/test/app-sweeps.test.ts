@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { type Client, Key, saved } from "keelway";
 import { History } from "../src/app-history.js";
 import { decode } from "../src/format/codec.js";
@@ -178,4 +179,24 @@ test("a plain ban in a catalog fails where it cannot reach a lot, and reads no p
   policies = 0;
   saved(await bus.revoke(lot, cheat!.public));
   assert.equal(policies, 0);
+});
+
+test("a grant gives back no role that was withdrawn after its call", async (t) => {
+  const [bus, key] = [await client(t), await Key.generate()];
+  const ns = await bus.create(t.name);
+  const writes = async () => (await bus.write(ns, "bid", { key })).outcome === "saved";
+  saved(await bus.withdraw(ns, key.public));
+  await Promise.all([bus.grant(ns, key.public), bus.withdraw(ns, key.public)]);
+  assert(!(await writes()));
+  const withdraw = () => sleep(1000).then(() => bus.withdraw(ns, key.public));
+  await paused(
+    t,
+    (slow) => slow.grant(ns, key.public),
+    (request) => !!changeIn(request),
+    false,
+    withdraw,
+  );
+  assert(!(await writes()));
+  saved(await bus.grant(ns, key.public));
+  assert(await writes());
 });

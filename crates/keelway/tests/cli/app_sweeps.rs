@@ -234,3 +234,19 @@ fn a_handover_leaves_the_former_owner_no_role_and_no_recovery_key() {
         }
     }
 }
+
+#[test]
+fn a_grant_gives_back_no_role_that_was_withdrawn_after_its_call() {
+    let shell = house("bob");
+    shell.ok("keelway grant lot bob; keelway withdraw lot bob; keelway grant lot bob");
+    let (mut is_grant, mut is_first) = (write_that(|_, change| change.gives().is_some()), true);
+    let withdraw = |request: &Request| {
+        if is_grant(request) && std::mem::take(&mut is_first) {
+            shell.ok("sleep 1; keelway withdraw lot bob");
+        }
+        None
+    };
+    shell.ok("keelway withdraw lot bob");
+    relayed(&shell, withdraw, |flags| shell.fails(5, &format!("keelway grant lot bob {flags}"), "withdrew"));
+    assert!(!writes(&shell, "lot", "bob"));
+}
