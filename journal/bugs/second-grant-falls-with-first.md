@@ -14,6 +14,7 @@ A key's record took no grant of a role from an issuer whose earlier one stood. A
 ## Fix
 
 Such a grant of `Writer` or `Reader` is now kept as a renewal (crates/log/src/grants/renewals.rs). A leader turns away such a grant of `Inviter` with `over_quota`, where it used to save it to no effect. One function now decides both what the fold keeps and what a leader admits.
+The TypeScript client folds a policy for its apps, and knew of no spares. It now keeps spares and renewals, so that it sees every role that it may have to withdraw.
 
 | Option | Verdict |
 |---|---|
@@ -27,7 +28,7 @@ A member of 0.6.0 would reject a write that only a renewal allows. A leader answ
 
 ## Test
 
-Three stories at the end of crates/log/tests/log/rights.rs, the random histories against the naive policy, and `a_write_that_only_a_renewed_grant_allows_waits_for_the_version` in the simulator.
+Three stories at the end of crates/log/tests/log/rights.rs, the random histories against the naive policy, sdk/typescript/test/app-history.test.ts, and `a_write_that_only_a_renewed_grant_allows_waits_for_the_version` in the simulator.
 
 ## Cost
 

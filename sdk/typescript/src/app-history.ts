@@ -21,6 +21,7 @@ interface Act {
   appointment?: Given | undefined;
 }
 export type Given = Act & { role: Role };
+type Recorded = Given & { isInvited?: boolean };
 /** An entry's era and number, which still rise after a recovery. */
 export type Place = { era: number; seq: number };
 /** One withdrawal of one role. */
@@ -85,7 +86,9 @@ export class History {
   private readonly offices = new Map<string, Office>();
   /** Every grant that was no invitation, and those grants of either kind that the policy has recorded. */
   private readonly granted = new Lists<Given>();
-  private readonly recorded = new Lists<Given>();
+  private readonly recorded = new Lists<Recorded>();
+  private readonly spares = new Lists<Recorded>();
+  private readonly renewals = new Lists<Recorded>();
 
   constructor(readonly entries: Entry[]) {
     for (const entry of entries) {
@@ -196,10 +199,14 @@ export class History {
 
   rights(key: string): Given[] {
     if (this.revoked.has(key)) return [];
-    return this.recorded
-      .of(key)
-      .filter((given) => this.lasts(given) && !this.hasEnded(key, given))
-      .concat(this.appointment(key) ?? []);
+    const recorded = this.standing(this.recorded, key);
+    const lesser = [this.spares, this.renewals].flatMap((list) => this.standing(list, key));
+    const needed = lesser.filter(({ role }) => recorded.every((one) => one.role !== role));
+    return [...recorded, ...needed].concat(this.appointment(key) ?? []);
+  }
+
+  private standing(list: Lists<Recorded>, key: string): Recorded[] {
+    return list.of(key).filter((given) => this.lasts(given) && !this.hasEnded(key, given));
   }
 
   private lasts({ seq, issuer, rank, role, appointment }: Given): boolean {
@@ -236,6 +243,7 @@ export class History {
           rank: this.rank(issuer),
           role,
           appointment: this.appointment(issuer),
+          isInvited: true,
         });
     }
   }
@@ -291,10 +299,29 @@ export class History {
     for (const key of owners.keys) for (const all of [this.governors, this.everOwners]) all.add(key);
   }
 
-  private record(key: string, given: Given): void {
-    const standing = this.recorded.of(key).filter((one) => this.lasts(one));
-    const held = standing.filter((one) => one.role === given.role && !this.hasEnded(key, one));
-    if (held.length < GRANTS_PER_ROLE && held.every(({ issuer }) => issuer !== given.issuer))
-      this.recorded.set(key, [...standing, given]);
+  private record(key: string, given: Recorded): void {
+    const held = (list: Lists<Recorded>) =>
+      this.standing(list, key).filter(({ role }) => role === given.role);
+    const isSameIssuer = ({ issuer }: Given) => issuer === given.issuer;
+    const fits = (list: Lists<Recorded>) =>
+      held(list).length < GRANTS_PER_ROLE && !held(list).some(isSameIssuer);
+    const earlier = (list: Lists<Recorded>) =>
+      held(list).filter((one) => isSameIssuer(one) && !one.isInvited);
+    const keep = (list: Lists<Recorded>) =>
+      void list.set(key, [...list.of(key).filter((one) => this.lasts(one)), given]);
+    if (fits(this.recorded)) return keep(this.recorded);
+    if (given.isInvited || RANK[given.role] > 0) return;
+    if (earlier(this.recorded).length === 0 && fits(this.spares)) return keep(this.spares);
+    const all = [this.recorded, this.spares, this.renewals].flatMap(earlier);
+    const isNews = all.length > 0 && all.every((old) => this.mayOutlast(given, old));
+    if (isNews && held(this.renewals).length < GRANTS_PER_ROLE) keep(this.renewals);
+  }
+
+  /** Whether a grant rests on a right that its issuer lacked when it made `old`. */
+  private mayOutlast({ issuer, rank, appointment }: Given, old: Given): boolean {
+    if (old.rank === RANK.owner) return false;
+    if (rank === RANK.owner || appointment !== old.appointment) return true;
+    const isLater = ({ seq, role }: Given) => old.seq < seq && RANK[role] > 0;
+    return !appointment && this.standing(this.recorded, issuer!).some(isLater);
   }
 }
