@@ -264,3 +264,35 @@ def test_a_lot_that_is_private_at_first_still_starts_at_the_first_reads_time(
     client.call("grant", lot, keys=[ALICE.public], roles=["reader"])
     client.call("read_app", house, ALICE, resume=cursor)
     assert batches(client)["entries"] == [f"{lot}:3"]
+
+
+def test_a_saved_place_keeps_a_time_that_has_not_come(
+    network: Network, connect: Connect, any_client: Connect
+) -> None:
+    first, second, [lot] = connect(), any_client(language="typescript"), create_lots(network, 1)
+    house, since = first.create("house"), round(time.time() * 1000) + 3000
+    first.call("open", lot, since=since)
+    cursor = first.take(lot)["cursor"]
+    first.call("read_app", house, since=since)
+    cursors = "\n".join(batches(first)["cursors"])
+    while not (later := [entry for entry in network.log(lot) if entry["time"] >= since]):
+        first.write(lot, b"bid")
+    for client in first, second:
+        client.call("open", lot, resume=cursor, to=1)
+        again = client.take(lot)["cursor"]
+        assert [client.read(lot, resume=place, since=since + 10**6) for place in (cursor, again)] == [
+            later
+        ] * 2
+        client.call("read_app", house, resume=cursors, since=since + 10**6)
+        assert batches(client)["entries"] == [f"{lot}:{entry['seq']}" for entry in later]
+
+
+def test_an_event_stream_names_no_place_before_its_time(network: Network) -> None:
+    [lot] = create_lots(network, 1)
+    network.cli("ns", "set", lot, "--public")
+    url, accept = (
+        f"{network.urls[0]}/v1/ns/{lot}/entries?from=2999-01-01T00:00:00Z",
+        {"Accept": "text/event-stream"},
+    )
+    with httpx.stream("GET", url, headers=accept, timeout=60, trust_env=False) as stream:
+        assert not next(stream.raise_for_status().iter_lines()).startswith("id:")

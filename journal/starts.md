@@ -14,13 +14,13 @@ A read starts at a number, a cursor, `earliest`, `last`, `last-data`, `next` or 
 |---|---|
 | Have each caller clear the time | Six callers had forgotten it, and the next would too |
 | Make the time a kind of start, and remove `Read::since` | No caller could get it wrong. But all three clients let a program give a number or `next` together with a time, and those programs would break |
-| Keep a time that has yet to come in the cursor | It is exact, but it is a new form of cursor and of event ID, which 0.6.0 cannot read |
+| Drop the time at every cursor | It was built first. A job with a fixed future time then got the entries before it, which an older test caught |
 | Keep the time only if it lies ahead of the head | `--from "$(date -Is)"` on a fast clock skips entries again |
-| **The reader drops the time when it starts at a cursor** | Chosen. `Read::settled` and `Feed`'s constructor are the two places, and every read passes through one |
+| **A cursor replaces the time, and keeps its own until an entry has reached it** | Chosen. `Read::settled` and `Feed`'s constructor are the two places, and every read passes through one |
 
-So a cursor that was saved before a future time gives some older entries. That errs toward repeats and not toward gaps.
+Such a cursor has a stand-in for its root: 24 bytes of `fd`, and the time. So its text has the usual form. An event stream names no place until then, since a browser comes back with the same `from`.
 
-A reader of an app goes on from places of its own in its first run, so it applies that run's time itself. A lot that it could not read then gets a note of the time, as one that was down does for `next`.
+A reader of an app goes on from places of its own in its first run, so it applies that run's time itself, and keeps one that has yet to come as a note. A lot that it could not read then gets a note of the time, as one that was down does for `next`.
 
 ## Starting on a log that ages
 
@@ -28,7 +28,7 @@ A search by time now ends in the state of a read from `earliest` that has met th
 
 The first guess was that this is enough, since the leader [judges one read's ranges as of the first](bugs/respite-serves-aged-entries.md). It held for one lot. With 150 lots that each kept 4 s of ten bids a second, on a crowded host, 3 of 17 runs of `read --app` from `earliest` still lost two to seven lots. Each that was looked at had given one entry. In a group of reads that was the whole first page, and the second waited its turn. By the code, the agreed floor, which grants no respite, passed it meanwhile. One of 17 runs from a time lost 98 lots, and was not traced.
 
-A read that has met the floor now asks for 256 entries at first, while the budget has room. Then 0 of 24 runs failed, half of them from a time. The worst case for memory is as before, since one entry may fill a page. A reader that is slower than its log ages still ends as `trimmed`, as it must.
+A read that has met the floor now asks for a whole page at first, and at least 256 entries, while the budget has room. With just 256, 0 of 24 runs failed, half of them from a time, but one lot with 1,000 bids a second still failed on a starved host. The worst case for memory is as before, since one entry may fill a page. A reader that is slower than its log ages still ends as `trimmed`, as it must.
 
 ## Telling the start
 

@@ -9,6 +9,6 @@ A time was a filter beside the start. Each caller replaced the start with the sa
 
 The reader itself now drops the time when it starts at a cursor, so no caller has a part in it. A reader of an app drops it once it has run. [The design](../starts.md) has the options.
 
-The cost is that a cursor does not remember a time that has yet to come. A read that resumes from it gives the entries before that time too.
+A place that is saved before its time has come keeps that time, in place of its root. A client of 0.6.0 takes such a cursor for one that has diverged.
 
-The tests are the two `test_a_saved_place_beats_every_start…` in `conformance/test_ageing.py`.
+The tests are the two `test_a_saved_place_beats_every_start…` in `conformance/test_ageing.py`, and `test_a_saved_place_keeps_a_time_that_has_not_come` beside them.

@@ -31,6 +31,10 @@ impl Joined {
         if read.from == Start::Earliest {
             read.from = Start::At(first);
         }
+        if let Start::After(cursor) = &mut read.from {
+            // An archive is not read by time.
+            cursor.root = cursor.root.filter(|_| cursor.waits_for().is_none());
+        }
         let mut cursor = match read.from {
             Start::At(seq) if read.since.is_none() => Walk::before(&store, seq),
             Start::After(cursor) => cursor,

@@ -26,7 +26,7 @@ use crate::group::{Claim, Shares};
 use crate::places::Places;
 use close::Close;
 use futures::stream::{self, AbortHandle, StreamExt};
-use keelway_format::{Entry, NsId};
+use keelway_format::{Entry, NsId, Time};
 use keelway_protocol::{Cursor, Read, ReadError, Start};
 use lanes::Lanes;
 use part::{Part, Shared};
@@ -78,6 +78,8 @@ pub struct AppReader {
     shares: Shares,
     /// The ID under which the catalog's mark is among the places.
     mark_id: NsId,
+    /// The time at which its first read started. Places may lie before that, so it passes over older entries itself.
+    since: Option<Time>,
     places: Places,
     leeways: HashMap<NsId, Leeway>,
     resumed: Resumed,
@@ -116,7 +118,12 @@ impl Client {
         let (mark_id, mut is_owed) = (notes::mark_id(read.ns), is_fixed);
         let mark = places.get(&mark_id).map(|mark| catalog.moved_by_hand(*mark, places.get(&read.ns)));
         let has_run = mark.is_some() || places.keys().any(|ns| catalog.lists(*ns));
-        read.since = read.since.filter(|_| !has_run);
+        let since_id = notes::since_id(read.ns);
+        if has_run {
+            read.since = places.get(&since_id).map(|note| Time(note.seq));
+        }
+        let since_note =
+            read.since.filter(|time| *time > catalog.time).map(|time| Cursor::mark(since_id, time.0));
         let (mut members, listers) = (HashSet::new(), catalog.listers.clone());
         listers.recall(places.values().copied());
         for place in places.values() {
@@ -138,12 +145,14 @@ impl Client {
         }
         let mut reader = AppReader {
             mark_id,
+            since: read.since,
             untold: Some(leeways.keys().copied().collect()),
             tells_at_once: !is_owed,
             is_unknown: !has_run && !is_fixed,
             ..AppReader::new(self, read, catalog, Rules::default())
         };
         reader.seek(Shares::ALL, places.into_values().collect(), leeways, Resumed::default());
+        since_note.into_iter().for_each(|note| reader.keep_note(note));
         reader.open_unlisted(|ns| members.contains(&ns) || listers.counts(ns).is_some());
         Ok(reader)
     }
@@ -156,9 +165,10 @@ impl AppReader {
         let group = Some(u32::MAX - client.id().0 as u32 % (1 << 31));
         Self {
             mark_id: read.ns,
+            since: None,
             shared: Shared::new(
                 client.clone(),
-                Read { group, wait: false, latest: None, ..read },
+                Read { group, wait: false, latest: None, since: None, ..read },
                 catalog.listers.clone(),
                 rules,
             ),
@@ -391,8 +401,7 @@ impl AppReader {
         {
             match step {
                 Ok(mut piece) => {
-                    // A first read's time may not have come yet, and its places do not say so.
-                    let since = self.shared.read.since;
+                    let since = self.since;
                     piece.entries.drain(..piece.entries.partition_point(|entry| Some(entry.time) < since));
                     piece.weight *= usize::from(!piece.entries.is_empty());
                     self.places.extend(piece.cursors());

@@ -1,7 +1,7 @@
 //! Where a reader's consumer has got to.
 
 use crate::lineage::Lineage;
-use keelway_format::{Entry, Era, Frontier, Hash, NsId, Page, Seq};
+use keelway_format::{Entry, Era, Frontier, Hash, NsId, Page, Seq, Time};
 use std::{fmt, str::FromStr, sync::Arc};
 
 /// A place in a namespace, to save as text and resume from.
@@ -11,7 +11,7 @@ pub struct Cursor {
     /// The last entry read, or 0.
     pub seq: Seq,
     /// The root of entries 1 to `seq`. With it, a resumed read proves that it goes on with the same
-    /// history. A place that [is ahead](Cursor::is_ahead) has a stand-in here.
+    /// history. A place that [is ahead](Cursor::is_ahead) or [waits for a time](Cursor::waits_for) has a stand-in here.
     pub root: Option<Hash>,
     /// The era in which those entries were read. It is 0 unless the namespace has been recovered.
     pub era: Era,
@@ -25,6 +25,8 @@ const AHEAD_TEXT: &str = "ahead";
 /// Stands in for the root in a catalog's mark.
 const LISTED: Hash = Hash([0xfe; 32]);
 const LISTED_TEXT: &str = "listed";
+/// Begins the stand-in for the root of a place that waits for a time. The rest is that time.
+const WAITING: [u8; 24] = [0xfd; 24];
 
 impl Cursor {
     /// The place after entry `seq` of `era`, with no root.
@@ -48,6 +50,20 @@ impl Cursor {
         Some(self.lineage.up_to(seq))
             .filter(|known| !known.is_empty())
             .map_or(self.era, |known| known.written_in())
+    }
+
+    /// The same place, after which the entries that are stamped before `time` are still to be passed over.
+    #[must_use]
+    pub fn waiting_for(self, time: Time) -> Self {
+        let mut root = [0; 32];
+        root[..WAITING.len()].copy_from_slice(&WAITING);
+        root[WAITING.len()..].copy_from_slice(&time.0.to_be_bytes());
+        Self { root: Some(Hash(root)), ..self }
+    }
+
+    /// The time at which its read starts, if it was saved before any entry had reached that.
+    pub fn waits_for(&self) -> Option<Time> {
+        Some(Time(u64::from_be_bytes(self.root?.0.strip_prefix(&WAITING)?.try_into().ok()?)))
     }
 
     pub fn is_mark(&self) -> bool {

@@ -64,7 +64,8 @@ pub struct Read {
     /// its room. Its consumer then reads without following.
     pub gives_way: bool,
     /// Entries that are stamped before this are passed over. A read from the start searches for the first other one,
-    /// among those that are kept. It is part of the start, so a cursor replaces it.
+    /// among those that are kept. It is part of the start, so a cursor replaces it. One that is saved before
+    /// that time [keeps it](Cursor::waits_for).
     pub since: Option<Time>,
     /// Has a follow give only the newest data entry, at most this often. From the start, it begins with the last data.
     pub latest: Option<Duration>,

@@ -34,7 +34,7 @@ pub(crate) const PAGE_WEIGHT: usize = weight_of(limits::PAGE_BYTES);
 const GROWTH: u64 = 4;
 /// How often a start that may move asks for a later head.
 const HEADS_SOUGHT: u8 = 3;
-/// How far a read in a group gets ahead of the floor with its first page.
+/// How far at least a read in a group gets ahead of the floor with its first page.
 const FLOOR_LEAD: u64 = 256;
 
 pub(crate) struct Reader {
@@ -184,8 +184,8 @@ impl Reader {
 
     /// What a read in a group asks for while its start may move. One entry settles that. But the next page may wait
     /// long for its turn, and a floor that keeps rising would pass it.
-    pub fn first_range(&self, has_room: bool) -> RangeInclusive<Seq> {
-        let entries = if self.has_met_floor && has_room { FLOOR_LEAD } else { 1 };
+    pub fn first_range(&self, page_entries: u64, has_room: bool) -> RangeInclusive<Seq> {
+        let entries = if self.has_met_floor && has_room { page_entries.max(FLOOR_LEAD) } else { 1 };
         self.delivered() + 1..=(self.delivered() + entries).min(self.size).min(self.last())
     }
 
@@ -201,7 +201,9 @@ impl Reader {
             _ if seq == head.item.size => Some(head.item.root),
             _ => self.early.get(&(seq + 1)).map(|next| next.page.left.root()),
         };
-        Some((*head, Cursor { ns, seq, root, era: self.era, lineage: self.lineage }))
+        let cursor = Cursor { ns, seq, root, era: self.era, lineage: self.lineage };
+        let cursor = self.waits_for(head.item.time).map_or(cursor, |time| cursor.waiting_for(time));
+        Some((*head, cursor))
     }
 
     /// Forgets all that it has not delivered, so that it can be opened again from there.

@@ -782,7 +782,10 @@ impl Reads {
                 if !group.may_ask(line, self.budget.has_room(&link.tuning)) {
                     return group.wait(id, line);
                 } else if is_seeking && !reader.is_searching() {
-                    range = reader.first_range(self.budget.has_room(&link.tuning));
+                    range = reader.first_range(
+                        reader.page_entries(allowance, link),
+                        self.budget.has_room(&link.tuning),
+                    );
                 }
                 group.went(line);
             }

@@ -15,6 +15,8 @@ import { toHex } from "./format/hash.js";
 const id = (words: string) => toHex(sha256(toBytes(words)) as Hash);
 
 export const markId = (catalog: string): string => id(`keelway app ${catalog}`);
+/** That of the note whose number is the time at which the first read started, if that had yet to come. */
+export const sinceId = (catalog: string): string => id(`keelway since ${catalog}`);
 export const memberId = (catalog: string, ns: string): string => id(`keelway app ${catalog} ${ns}`);
 
 /** The first half of a lister's ID. The note's number is the time of that key's first listing. */

@@ -7,7 +7,7 @@
 import pLimit from "p-limit";
 import type { Catalog } from "./app-catalog.js";
 import { bearsOnClose, type Close, stampIn, survey } from "./app-close.js";
-import { closedId, isTold, leewayIn, markId, memberId, memberNote } from "./app-notes.js";
+import { closedId, isTold, leewayIn, markId, memberId, memberNote, sinceId } from "./app-notes.js";
 import { isWork, type Piece, placesOf } from "./app-pieces.js";
 import {
   after,
@@ -198,7 +198,10 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const mark = places.get(this.markId);
     const hasRun = !!mark || [...places.keys()].some((ns) => catalog.lists(ns));
     // Saved places replace a time, as they do any other start.
-    if (hasRun) plan.since = undefined;
+    const timeId = sinceId(catalog.ns);
+    if (hasRun) plan.since = places.get(timeId)?.seq;
+    const keepsTime = !hasRun && !!plan.since && plan.since > catalog.time;
+    if (keepsTime) places.set(timeId, markAt(Math.min(Math.ceil(plan.since!), Number.MAX_SAFE_INTEGER)));
     const [members, leeways] = [new Set<string>(), new Map<string, Leeway>()];
     for (const [ns, place] of places) {
       const note = places.get(memberId(catalog.ns, ns));
@@ -214,7 +217,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
       places.set(start.ns, start.place);
       leeways.set(start.ns, start);
     }
-    [this.untold, this.isUnknown] = [new Set(lacking), !hasRun];
+    [this.untold, this.isUnknown] = [new Set(keepsTime ? [timeId, ...lacking] : lacking), !hasRun];
     this.tellsAtOnce = starts.every(({ place, older }) => place.seq >= older);
     this.seek(() => true, places, leeways, undefined);
     this.openUnlisted((ns) => members.has(ns) || catalog.listers.has(ns));
@@ -326,7 +329,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
             void this.checkStart(part, first);
             continue;
           }
-          // A first read's time may not have come yet, and its places do not say so.
+          // Places may lie before the time at which the first read started.
           const { since } = this.plan;
           if (since) batch.entries = batch.entries.filter(({ time }) => time >= since);
           add({ ns, ...batch, before, after: feed.place, tries: part.tries });

@@ -42,6 +42,9 @@ const BACKLOG = 256;
 /** How often a namespace that does not exist yet is asked for. */
 const POLL_MS = 500;
 
+/** Begins the stand-in for the root of a place that waits for a time. The rest is that time. */
+const WAITING = "fd".repeat(24);
+
 /** A place in a namespace: the last entry read, and the root up to it. */
 export interface Place {
   seq: number;
@@ -115,6 +118,8 @@ export class Feed {
   place: Place = { seq: 0, root: undefined };
   private to: number;
   private hasHandedOn = false;
+  /** The read's time, if entries from before it may follow its start. */
+  private waitsFor: number | undefined;
   /** Whether the start may still move past entries that were trimmed. */
   private mayMove: boolean;
   /** The last entry that it may then pass. Once it has started, later ones are owed. */
@@ -157,8 +162,15 @@ export class Feed {
     const floor = queries.view.takeTrim(ns, bare);
     if (floor) this.span = { ...span, floor };
     // Every read passes through here, so no caller can make one skip what follows a saved place.
-    if (typeof span.from === "object" && span.from.era !== undefined)
-      this.span = { ...this.span, since: undefined };
+    if (typeof span.from === "object" && span.from.era !== undefined) {
+      const { root } = span.from;
+      const since = root?.startsWith(WAITING) ? parseInt(root.slice(WAITING.length), 16) : undefined;
+      this.span = {
+        ...this.span,
+        since,
+        from: { ...span.from, root: since === undefined ? root : undefined },
+      };
+    }
     this.mayMove = span.from === "earliest" || span.from === "last";
     if (span.latestMs === undefined) return;
     this.newest = new Newest(span.latestMs, {
@@ -172,6 +184,13 @@ export class Feed {
 
   get isDone(): boolean {
     return this.place.seq >= this.to && !this.weighing;
+  }
+
+  /** The place to save before the first entry. It keeps a time that no entry has reached. */
+  get startPlace(): Place {
+    if (this.waitsFor === undefined) return this.place;
+    const time = Math.min(Math.ceil(this.waitsFor), Number.MAX_SAFE_INTEGER);
+    return { ...this.place, root: WAITING + time.toString(16).padStart(16, "0") };
   }
 
   get hasBacklog(): boolean {
@@ -229,6 +248,8 @@ export class Feed {
         ? from
         : { seq: { earliest: 0, "last-data": 0, last: size - 1, next: size }[from], root: undefined };
     if (!follow) this.to = Math.min(this.to, size);
+    const { since } = this.span;
+    if (since && (since > page.head.time || (from !== "earliest" && from !== "next"))) this.waitsFor = since;
     this.era = page.era;
     this.place = isOutlived(page)
       ? { seq, root, lineage, era: floor!.era }
@@ -320,7 +341,8 @@ export class Feed {
       try {
         const page = await this.queries.ask(this.ns, query, this.access, this.span.timeoutMs);
         this.place = { seq, root: rootIn(page, seq), era: page.era };
-        return;
+        // A full first page takes it out of the floor's reach.
+        return this.number === undefined ? undefined : this.measure(page);
       } catch (error) {
         if (!this.moveTo(error as Error)) throw error;
       }

@@ -181,7 +181,7 @@ export class Reader implements AsyncIterable<Entry> {
 
   private lines(): Map<string, string> {
     const lines = new Map<string, string>();
-    for (const [ns, { feed, place = feed?.place, seq, page }] of this.progress) {
+    for (const [ns, { feed, place = feed?.startPlace, seq, page }] of this.progress) {
       const reached = page && {
         seq: seq!,
         root: toHex(page.rootAt(seq!)),

@@ -17,6 +17,11 @@ pub(super) fn mark_id(catalog: NsId) -> NsId {
     id(format!("keelway app {catalog}"))
 }
 
+/// That of the note whose number is the time at which the first read started, if that had yet to come.
+pub(super) fn since_id(catalog: NsId) -> NsId {
+    id(format!("keelway since {catalog}"))
+}
+
 pub(super) fn member_id(catalog: NsId, ns: NsId) -> NsId {
     id(format!("keelway app {catalog} {ns}"))
 }

@@ -76,6 +76,8 @@ pub struct Feed {
     pub is_recovered: bool,
     /// Whether the read starts past the log's end, and has had no entry yet.
     is_ahead: bool,
+    /// Whether entries from before the read's time may follow its start.
+    waits_for_time: bool,
     /// How many more entries may be encoded.
     left: u64,
     pub last_seq: Seq,
@@ -104,6 +106,7 @@ impl Feed {
             last,
             is_recovered: false,
             is_ahead: false,
+            waits_for_time: false,
             left: limit,
             last_seq,
             page_bytes,
@@ -117,7 +120,7 @@ impl Feed {
                 _ => {}
             }
         };
-        feed.last_seq = head.item.size;
+        (feed.last_seq, feed.waits_for_time) = (head.item.size, cursor.waits_for().is_some());
         (feed.is_recovered, feed.is_ahead) = (head.certificate.statement.era() > 0, cursor.is_ahead());
         let era = match read.from {
             _ if feed.is_ahead => head.certificate.statement.era(),
@@ -142,10 +145,11 @@ impl Feed {
         self.if_reached(self.last)
     }
 
-    /// A place past the log's end would later pass for an entry that was seen, so the browser is left to come back
-    /// with its `from`.
+    /// A place past the log's end would later pass for an entry that was seen, and one before the read's time would
+    /// replace that time. So the browser is left to come back with its `from`.
     fn if_reached(&self, place: EventId) -> Option<EventId> {
-        Some(place).filter(|place| place.0 <= self.last_seq)
+        Some(place)
+            .filter(|place| place.0 <= self.last_seq && !(self.waits_for_time && place.0 == self.before.0))
     }
 
     pub fn is_full(&self) -> bool {

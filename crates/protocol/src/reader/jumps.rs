@@ -8,7 +8,7 @@ use crate::job::Opened;
 use crate::lineage::Lineage;
 use crate::read::{Read, Start};
 use crate::search::{Goal, Search};
-use keelway_format::{Entry, Seq};
+use keelway_format::{Entry, Seq, Time};
 use std::time::Duration;
 
 /// A follow that gives only the newest data entry. It asks its gateway for one at a time, and only once its consumer
@@ -43,7 +43,11 @@ impl Pace {
 impl Read {
     /// The same read, with the start that its other fields imply. Every read passes through here, so no caller can
     /// make one skip what follows a saved place.
-    pub(crate) fn settled(self) -> Self {
+    pub(crate) fn settled(mut self) -> Self {
+        if let Start::After(cursor) = &mut self.from {
+            self.since = cursor.waits_for();
+            cursor.root = cursor.root.filter(|_| self.since.is_none());
+        }
         let latest = self.latest.filter(|_| self.follow);
         let from = match self.from {
             Start::At(..=1) | Start::Earliest | Start::Last if latest.is_some() => Start::LastData,
@@ -54,8 +58,7 @@ impl Read {
             }
             from => from,
         };
-        let since = self.since.filter(|_| !matches!(from, Start::After(_)));
-        Self { from, since, latest, ..self }
+        Self { from, latest, ..self }
     }
 }
 
@@ -146,6 +149,11 @@ impl Reader {
             self.early_bytes += crate::read::weight(&opened.page);
             self.early.insert(opened.page.first(), opened);
         }
+    }
+
+    /// The read's time, if entries from before it may follow its start. `now` is the time of its first head.
+    pub(super) fn waits_for(&self, now: Time) -> Option<Time> {
+        self.read.since.filter(|time| *time > now || !matches!(self.read.from, Start::Earliest | Start::Next))
     }
 
     /// Drops the entries that are older than the read wants.
