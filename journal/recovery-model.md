@@ -83,3 +83,5 @@ They also show each limit. They took 51 s on two cores of a busy machine, of whi
 - A replica is a length, so a trim changes nothing, and a seed is never half loaded. A decree has one prefix. Clients are one comparison in the judge.
 - It checks that restarts and moves finish, and not that a recovery does.
 - The bounds are small, and states are compared by 64-bit hashes. This is evidence, and no proof.
+
+A seed now [withholds](withheld-entries.md) one uncommitted write until the `Resume`. The judge holds what a reader is told to keep against what it saw, and that breaks without `ResumeNamesFirst`. The counts above are from before that change.

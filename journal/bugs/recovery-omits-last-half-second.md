@@ -1,7 +1,7 @@
 # A recovery leaves out a survivor's last writes
 
 Scripts: none
-State: open after a failed attempt
+State: fixed
 
 The docs admitted it, and a model that listed the known faults ranked it as lost data. After a power cut, a recovery lacked the writes of the survivor's last half second, or 5 s on a slow disk, though its journal held them.
 
@@ -11,12 +11,16 @@ A quiet node noted its commits only with the next update of the index. A commit 
 
 ## The second attempt
 
-It gave the seed the survivor's whole tail. `a_recovery_keeps_a_write_that_was_saved_as_the_power_failed`, which is now ignored, then passed. But `a_reader_is_told_to_undo_a_saved_write_whose_number_a_deposed_survivor_gave_to_another` failed: the reader kept a lost write under a number that now held another, and was never told. So it was taken back.
+It gave the seed the survivor's whole tail. `a_recovery_keeps_a_write_that_was_saved_as_the_power_failed`, then passed. But `a_reader_is_told_to_undo_a_saved_write_whose_number_a_deposed_survivor_gave_to_another` failed: the reader kept a lost write under a number that now held another, and was never told. So it was taken back.
 
 | Other ways | Why not |
 |---|---|
 | Take a batch that most members' backups hold | A gated member stores a deposed leader's batches too, and its journal does not show that it never signed them |
 | Save the tail again after the `Resume` | The numbers change, and the writes land past their deadlines and closing times |
-| Hold the tail back until the `Resume`, which then names its first number | It is sound, and not built. Cursors, groups and proofs of forks all take an era to begin at its `Resume`, and clients of 0.5.0 would misread such a log in silence |
+| Hold the tail back until the `Resume`, which then names its first number | It is sound, and was built at the third attempt |
 
 A revocation is safe to repeat under another number. So backups now note those in the tail, and the owners' resumption repeats them. The test is `a_revocation_that_the_survivor_does_not_know_to_be_saved_is_left_for_the_owners_to_repeat`, which fails without the rule.
+
+## The third attempt
+
+A model that tested 0.6.0 showed the loss on real processes, with 2,000 writes a second and a power cut. The seed now [withholds the tail](../withheld-entries.md) until the `Resume`. Both tests above pass, and `decrees/withheld.rs` has the rest.

@@ -32,6 +32,8 @@ pub struct Unapplied {
     /// The floors that the log has agreed for retentions.
     pub(crate) floors: BTreeMap<NsId, Seq>,
     pub tickets: Vec<keelway_format::Ticket>,
+    /// In the order in which the batches record them. They are not checked.
+    pub handovers: Vec<keelway_format::Handover>,
     /// See [`Note::Doubted`](crate::backup::Note::Doubted).
     pub(crate) doubted: Vec<keelway_format::Write>,
     /// The entries that may not be committed.

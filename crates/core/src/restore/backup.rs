@@ -87,6 +87,7 @@ pub fn begin_backup(
         directory.learn_decree(proof).map_err(damaged)?;
     }
     handovers.into_iter().for_each(|handover| directory.restore(handover));
+    unapplied.handovers.iter().for_each(|handover| _ = directory.learn(handover));
     Ok(Backup::new(Source { node, time, directory, tickets, notes, unapplied }, Range::new(prefix, &[])))
 }
 
@@ -224,12 +225,15 @@ fn is_decreed_away(ns: NsId, (committee, era): (Prefix, Era), directory: &Direct
         .any(|decree| decree.era > era && decree.replaces(&Prefix::whole(ns)) && !decree.replaces(&committee))
 }
 
-/// Takes a committed batch's time, tickets and floors.
+/// Takes a committed batch's time, tickets, handovers and floors.
 fn take_ops(unapplied: &mut Unapplied, batch: &Batch, place: (Prefix, Era), directory: &Directory) {
     note_settled(unapplied, place, batch.header.time);
     for op in batch.header.ops.iter().filter(|_| rule("core.unapplied_ops_count")) {
         match *op {
             Op::Ticket(ref ticket) => unapplied.tickets.push(**ticket),
+            Op::Record(ref handovers) if rule("core.backups_take_the_journals_handovers") => {
+                unapplied.handovers.extend_from_slice(handovers)
+            }
             Op::Trim { ns, floor, .. } if !is_decreed_away(ns, place, directory) => {
                 unapplied.raise_floor(ns, floor)
             }

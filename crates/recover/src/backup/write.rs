@@ -7,7 +7,7 @@ use super::{BACKUP, Claim, Drops, Entries, Gap, Note, Origin, Overhang, Record};
 use crate::frames::FrameWriter;
 use crate::holdings::{Holding, Local, Range};
 use crate::unapplied::Unapplied;
-use keelway_format::{Directory, Entry, NsId, Prefix, PublicKey, Seq, Ticket, Time, limits};
+use keelway_format::{Directory, Entry, NsId, Prefix, PublicKey, Seq, Statement, Ticket, Time, limits};
 use keelway_marks::mark;
 use keelway_store::{self as store, Disk, Remains, RemainsCursor, StoreError};
 use std::collections::{BTreeSet, VecDeque};
@@ -219,7 +219,11 @@ impl Backup {
         let drops = Drops { leave: leave.unwrap_or_default(), agreed };
         let is_retained = policy.is_some_and(|policy| policy.floor() < floor);
         let heads = head.into_iter().chain(local.unfiled_head).filter(|head| head.item.size <= size);
-        let head = heads.max_by_key(|head| head.item.size);
+        // A node can store a head a moment before the charter of its signers.
+        let is_provable = |Statement { committee, generation, .. }| {
+            self.directory.charter(&committee, generation).is_some()
+        };
+        let head = heads.max_by_key(|head| (is_provable(head.certificate.statement), head.item.size));
         let claim = Claim { ns, size, root, resumed, floor, is_retained, head, is_usable, drops };
         let has_data = policy.is_some() || is_damaged || !local.overhang.is_empty();
         if self.trimmed > 0 && has_data {

@@ -4,6 +4,7 @@ use keelway_format::{
     Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, Hash, LostRevocation, Order,
     Owners, Prefix, PublicKey, Signature, Time, Write, WriteId, decode, limits,
 };
+use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_roster::{Record, Recoveries, Roster};
 use std::collections::BTreeSet;
@@ -26,8 +27,8 @@ pub(crate) struct RosterCopy {
     /// Whether it holds any namespace's lost revocations.
     holds_losses: bool,
     is_empty: bool,
-    /// The keys that no grant may name any more.
-    revoked: BTreeSet<PublicKey>,
+    /// After its repeats.
+    policy: Option<Box<Policy>>,
     /// Its own lost revocations and lasting records, and what unfinished plans carry. The stewards repeat them.
     repeats: Vec<Action>,
     repeated: BTreeSet<Hash>,
@@ -37,7 +38,11 @@ impl RosterCopy {
     pub fn new(entries: &[Entry], directory: &Directory) -> Self {
         let (mut fold, mut decrees, mut handovers) =
             (Roster::founded(directory.genesis()), Vec::new(), Vec::new());
+        let mut policy = None;
         for entry in entries {
+            if entry.write.body.action.is_policy() {
+                Policy::fold(&mut policy, &entry.write, entry.seq);
+            }
             let folded = fold.fold(entry);
             decrees.extend(folded.decrees.into_iter().map(Arc::new));
             handovers.extend(folded.handovers);
@@ -54,7 +59,7 @@ impl RosterCopy {
             handovers,
             holds_losses,
             is_empty: entries.is_empty(),
-            revoked: entries.iter().flat_map(|entry| revoked_by(&entry.write.body.action)).collect(),
+            policy,
             repeats: Vec::new(),
             repeated: BTreeSet::new(),
         }
@@ -64,29 +69,41 @@ impl RosterCopy {
     /// is seated.
     pub fn repeat(&mut self, actions: impl IntoIterator<Item = Action>, directory: &Directory) {
         for action in actions {
-            // The roster would refuse it, and so the whole plan. Any operator can sign a record that calls for one.
-            if action.changes().iter().flat_map(Change::granted_keys).any(|key| self.revoked.contains(key))
-                || !self.repeated.insert(crate::hash("keelway repeat", &action))
+            if self.fold.size == 0 {
+                self.append(
+                    self.signed(Action::Create(Box::new((**directory.founding()).clone())), directory),
+                );
+            }
+            // The roster's refusal of one would end the whole plan. Any operator can sign a record that calls for one.
+            let write = self.signed(action.clone(), directory);
+            let is_refused = write.check_form().is_err()
+                || !self.policy.as_ref().is_some_and(|policy| policy.entitles(&write));
+            if !(is_refused && rule("recover.repeats_are_judged"))
+                && self.repeated.insert(crate::hash("keelway repeat", &action))
             {
-                continue;
+                self.holds_losses |= has_losses(&action);
+                self.append(write);
+                self.repeats.push(action);
             }
-            self.holds_losses |= has_losses(&action);
-            self.revoked.extend(revoked_by(&action));
-            let creation =
-                (self.fold.size == 0).then(|| Action::Create(Box::new((**directory.founding()).clone())));
-            for action in creation.into_iter().chain([action.clone()]) {
-                let body =
-                    Body::new(directory.network(), id(PublicKey::default(), self.fold.size as usize), action);
-                let write = body
-                    .with_shares(self.stewards.keys.iter().map(|key| (*key, Signature([0; 64]))).collect());
-                self.fold.fold(&Entry { seq: self.fold.size + 1, time: Time(0), write });
-            }
-            self.repeats.push(action);
         }
     }
 
+    /// A write as all the stewards would sign it next.
+    fn signed(&self, action: Action, directory: &Directory) -> Write {
+        let body = Body::new(directory.network(), id(PublicKey::default(), self.fold.size as usize), action);
+        body.with_shares(self.stewards.keys.iter().map(|key| (*key, Signature([0; 64]))).collect())
+    }
+
+    fn append(&mut self, write: Write) {
+        let seq = self.fold.size + 1;
+        if write.body.action.is_policy() {
+            Policy::fold(&mut self.policy, &write, seq);
+        }
+        self.fold.fold(&Entry { seq, time: Time(0), write });
+    }
+
     pub fn has_revoked(&self, key: &PublicKey) -> bool {
-        self.revoked.contains(key)
+        self.policy.as_ref().is_some_and(|policy| policy.revoked_at(key).is_some())
     }
 
     /// The decrees that it holds. The first for an era is the one that counts.
@@ -157,10 +174,6 @@ impl RosterCopy {
 
 pub(super) fn has_losses(action: &Action) -> bool {
     action.payloads().any(|payload| matches!(decode(payload), Ok(Record::Revocations(_))))
-}
-
-fn revoked_by(action: &Action) -> Vec<PublicKey> {
-    if let [Change::Revoke { keys, .. }] = action.changes() { keys.clone() } else { Vec::new() }
 }
 
 fn id(courier: PublicKey, at: usize) -> WriteId {

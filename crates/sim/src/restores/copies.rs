@@ -1,7 +1,7 @@
 //! What a node holds of a namespace. Its index is read without the code that backs it up.
 
 use crate::world::{Failure, World};
-use keelway_format::{Action, Change, Entry, Era, Hash, NsId, Prefix, Seq};
+use keelway_format::{Action, Change, Entry, Era, Hash, NsId, Prefix, Seq, Setting};
 use keelway_store::StoreError;
 use std::collections::BTreeMap;
 
@@ -40,9 +40,15 @@ pub fn trimmed_to(entries: &[Entry]) -> Seq {
 
 /// The highest floor that the trims and byte limits among these entries allow. A limit drops nothing after its end.
 pub fn allowed_floor(entries: &[Entry]) -> Seq {
-    let limited = entries.iter().fold(1, |until: Seq, entry| match change_in(entry) {
-        Some(Change::SetRetention(retention)) if retention.max_bytes.is_some() => Seq::MAX,
-        Some(Change::SetRetention(_)) => until.min(entry.seq),
+    let settings = entries.iter().flat_map(|entry| {
+        change_in(entry)
+            .into_iter()
+            .flat_map(|change| change.settings().into_owned())
+            .map(|one| (entry.seq, one))
+    });
+    let limited = settings.fold(1, |until: Seq, (seq, setting)| match setting {
+        Setting::MaxBytes(Some(_)) => Seq::MAX,
+        Setting::MaxBytes(None) => until.min(seq),
         _ => until,
     });
     limited.max(trimmed_to(entries))

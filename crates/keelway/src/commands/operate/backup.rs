@@ -48,13 +48,13 @@ impl Args {
         json["left_out"] = json!(left_out);
         if left_out > 0 {
             let cure = if was_running {
-                "Another member's backup may hold them"
+                "Another member's backup may settle them"
             } else {
                 "Start it, and back it up again"
             };
             print::note(format_args!(
-                "The backup lacks {left_out} entries in the node's journal that may have been saved, but that it does not \
-                 know to be committed. {cure}."
+                "The node's journal has {left_out} more entries that may have been saved, but that it does not know to be \
+                 committed. Only a recovery can use them, from network version 13 on. {cure}."
             ));
         }
         for folder in keelway_node::find_set_aside(&config.data) {

@@ -84,7 +84,7 @@ fn verdicts() -> Value {
 /// Every variant, found by trying each tag with a field that reads as 1 in any width.
 fn outcomes() -> Value {
     fn variants<T: borsh::BorshDeserialize + BorshSerialize + Debug>(end: u8) -> Vec<Value> {
-        let variant = |tag| T::deserialize(&mut &[tag, 1, 0, 0, 0, 0, 0, 0, 0][..]).ok();
+        let variant = |tag| T::deserialize(&mut &[&[tag, 1][..], &[0; 20]].concat()[..]).ok();
         (0..end).map_while(variant).map(shown).collect()
     }
     let never_sent = encode(&Refusal::ClosingTimePast)[0];

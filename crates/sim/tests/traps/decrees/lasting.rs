@@ -247,3 +247,26 @@ fn a_recovery_repeats_the_withdrawal_of_an_operator_that_it_has_lost_and_names_i
         expect(plan.findings.unrepeated == named, "the plan names what it cannot repeat")
     });
 }
+
+#[test]
+fn a_plan_repeats_nothing_that_the_roster_would_refuse() {
+    needs("recover.repeats_are_judged", "roster", || {
+        let mut stage = staged(two_committees(7), right())?;
+        let (user, network, steward) = (stage.via(A), stage.network(), stage.roster.owner.clone());
+        stage.tell("the steward is admitted as an operator and replaces that key, which cannot be revoked");
+        let [admission, record, _] = keelway_roster::succession(steward.public(), stage.new_key().public());
+        stage.save(user, network, &steward, Action::change(keelway_roster::admission(steward.public())))?;
+        stage.settle()?;
+        let backups = stage.backups(&[D])?;
+        [admission, record]
+            .into_iter()
+            .try_for_each(|one| stage.save(user, network, &steward, one).map(drop))?;
+        stage.tell("an operator gives its node a key that no grant may name");
+        let record = Record::NodeKey { old: stage.key_of(G), new: Default::default(), url: "n6".into() };
+        let operator = stage.operator_keys[G].clone();
+        stage.save(user, network, &operator, record.action())?;
+        stage.run_for(ms(15_000))?;
+        stage.renew(&[D, E, F])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() }).map(drop)
+    });
+}

@@ -172,3 +172,19 @@ fn a_member_that_misses_only_the_end_of_a_move_keeps_its_copy_too() {
         needs("core.former_members_await_proof", "keeps the auction", || script(is_paused));
     }
 }
+
+#[test]
+fn a_stopped_folders_backup_proves_what_its_latest_members_have_certified() {
+    const EXPORTS: &str = "the export reaches the last bid";
+    needs("core.backups_take_the_journals_handovers", EXPORTS, || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.nodes().for_each(|node| stage.restart(node));
+        stage.move_to(left(), &[A, B, G])?;
+        let (last, ns) = (stage.bid(A, "second")?, stage.app.ns);
+        stage.run_for(ms(1_000))?;
+        stage.cut_power(B);
+        let file = std::io::Cursor::new(crate::stored_heads::stopped_backup(&stage, B));
+        let exported = keelway_recover::backup::export(stage.network(), file, ns, Vec::new());
+        expect(exported.is_ok_and(|exported| exported.last == last), EXPORTS)
+    });
+}
