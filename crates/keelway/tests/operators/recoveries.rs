@@ -197,10 +197,11 @@ impl Drill {
         let lost = self.check(name, resumed_at);
         let log = self.log(name);
         assert_eq!(log[..frozen.len()], frozen);
-        assert_eq!(
-            log[frozen.len()].write.body.action,
-            Action::change(Change::Resume { era: 1, open: true })
-        );
+        let is_withheld = |entry: &&Entry| entry.write.payload().is_some();
+        let withheld = log[frozen.len()..].iter().take_while(is_withheld).count();
+        let resumption = &log[frozen.len() + withheld].write.body;
+        assert_eq!(resumption.action, Action::change(Change::Resume { era: 1, open: true }));
+        assert_eq!(resumption.kept(), (withheld > 0).then_some(frozen.len() as Seq));
         println!("{name} kept {} entries, and lost {lost}", frozen.len());
     }
 

@@ -177,8 +177,9 @@ fn a_member_that_misses_only_the_end_of_a_move_keeps_its_copy_too() {
 fn a_stopped_folders_backup_proves_what_its_latest_members_have_certified() {
     const EXPORTS: &str = "the export reaches the last bid";
     needs("core.backups_take_the_journals_handovers", EXPORTS, || {
-        let mut stage = staged(two_committees(7), right())?;
-        stage.nodes().for_each(|node| stage.restart(node));
+        let mut plan = two_committees(7);
+        plan.tuning.index_every = ms(600_000);
+        let mut stage = staged(plan, right())?;
         stage.move_to(left(), &[A, B, G])?;
         let (last, ns) = (stage.bid(A, "second")?, stage.app.ns);
         stage.run_for(ms(1_000))?;
