@@ -1,6 +1,9 @@
 """Before a recovered namespace opens, its log says all that its copies were known to have taken away."""
 
+import os
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 from rig import ALICE, BINARY, BOB, OWNER, Client, Connect, Network, fate
@@ -136,6 +139,10 @@ def test_a_reader_keeps_nothing_of_a_batch_that_a_recovery_has_cut(
         True,
     ]:
         network.cli("node", "backup", str(backup), "--config", config, "--replace")
+    # A node that is killed would forget that it has dropped them.
+    os.kill(network.nodes()[0]["pid"], signal.SIGTERM)
+    while network.nodes()[0]["pid"]:
+        time.sleep(0.1)
     recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
     assert resume(client, ns) == 7
     told = client.call("open", ns, resume=cursor) or client.take(ns)

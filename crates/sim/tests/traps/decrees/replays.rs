@@ -177,12 +177,14 @@ fn a_member_that_misses_only_the_end_of_a_move_keeps_its_copy_too() {
 fn a_stopped_folders_backup_proves_what_its_latest_members_have_certified() {
     const EXPORTS: &str = "the export reaches the last bid";
     needs("core.backups_take_the_journals_handovers", EXPORTS, || {
-        let mut plan = two_committees(7);
-        plan.tuning.index_every = ms(600_000);
-        let mut stage = staged(plan, right())?;
-        stage.move_to(left(), &[A, B, G])?;
+        let mut stage = staged(two_committees(7), right())?;
+        stage.wipe(C);
+        stage.start(C);
+        let rejoined = |world: &World| world.replica(B, left()).is_some_and(|one| one.generation == 2);
+        stage.demand("C has a seat on its new disk", rejoined)?;
+        stage.run_for(ms(300))?;
         let (last, ns) = (stage.bid(A, "second")?, stage.app.ns);
-        stage.run_for(ms(1_000))?;
+        stage.run_for(ms(700))?;
         stage.cut_power(B);
         let file = std::io::Cursor::new(crate::stored_heads::stopped_backup(&stage, B));
         let exported = keelway_recover::backup::export(stage.network(), file, ns, Vec::new());
