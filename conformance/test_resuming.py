@@ -164,3 +164,17 @@ def test_only_the_latest_recovery_key_takes_over_a_frozen_app(network: Network, 
     assert house("recover", ALICE, keys=[ALICE.public])["reason"] == "not_entitled"
     assert house("recover", BOB, keys=[BOB.public]) == {}
     assert house.client.call("resume", house.catalog, BOB, open=True)["outcome"] == "saved"
+
+
+def test_a_proposed_takeover_names_what_the_recovery_has_kept(network: Network) -> None:
+    for name in "leaked", "fresh":
+        network.cli("key", "new", name)
+    ns = network.cli("ns", "create", "vault", "--recovery", "leaked")[0]["ns"]
+    network.cli("write", ns, "<rotten>")
+    network.cli("ns", "set", ns, "--recovery", "fresh")
+    network.back_up(ns)
+    recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
+    proposal = str(network.home / "takeover")
+    network.cli("ns", "recover", ns, "fresh", "--propose", proposal, "--era", "1")
+    network.cli("sign", proposal, "--key", "fresh")
+    assert network.cli("submit", proposal)[-1]["seq"] == 4

@@ -60,9 +60,10 @@ impl Client {
     }
 
     /// The answer that a resumption or a takeover in `era` gets unless it names what the recovery has kept, if it must.
-    /// Any key may ask.
-    pub async fn withheld(&self, ns: NsId, key: &SecretKey, change: Change, era: Era) -> Option<NotYet> {
-        let question = Draft::new(ns, key, Action::change(change)).in_era(era).expect_seq(Seq::MAX);
+    /// It needs no right.
+    pub async fn withheld(&self, ns: NsId, change: Change, era: Era) -> Option<NotYet> {
+        let question =
+            Draft::new(ns, &crate::new_key(), Action::change(change)).in_era(era).expect_seq(Seq::MAX);
         match self.send(question).await.outcome {
             Outcome::NotYet(why @ NotYet::Withheld { .. }) => Some(why),
             _ => None,

@@ -123,7 +123,7 @@ export class Sweeper {
   /** It is undefined if this key may not read the namespace. */
   historyIfAny(ns: string): Promise<History | undefined> {
     return this.history(ns).catch((error: ReadError) => {
-      if (error.code !== "not_reader") throw error;
+      if (error.code !== "not_reader" && error.code !== "frozen") throw error;
       return undefined;
     });
   }

@@ -122,8 +122,15 @@ impl Delivery {
         if let Some(path) = &self.proposing.propose {
             let is_takeover = matches!(changes[..], [Change::Recover(_)]);
             let era = era.unwrap_or_else(|| if is_takeover { context.known_era(ns) } else { 0 });
+            let mut numbers = proposal::Numbers { expect_seq, era, since: self.since };
+            if let [thaw @ (Change::Resume { .. } | Change::Recover(_)), ..] = &changes[..]
+                && era > 0
+                && let Some(NotYet::Withheld { kept, last, .. }) =
+                    context.client()?.withheld(ns, thaw.clone(), era).await
+            {
+                (numbers.since, numbers.expect_seq) = (kept, (kept < last).then_some(last + 1));
+            }
             let steps = changes.into_iter().map(Action::change);
-            let numbers = proposal::Numbers { expect_seq, era, since: self.since };
             return proposal::propose(out, path, ns, steps, Some(numbers), self.proposing.expires);
         }
         let signer = context.signer()?;

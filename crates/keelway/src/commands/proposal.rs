@@ -92,7 +92,9 @@ impl Proposal {
                 out.text(format_args!("    {}", key.printed()))?;
             }
         }
-        if let Some(since) = first.body.order.since() {
+        if let Some(kept) = first.body.kept() {
+            out.text(format_args!("It also saves what the recovery has held back after entry {kept}."))?;
+        } else if let Some(since) = first.body.order.since() {
             out.text(format_args!("It may give back roles that were withdrawn up to entry {since}."))?;
         }
         signed_by.iter().try_for_each(|key| out.text(format_args!("Signed by {}", key.printed())))?;
@@ -133,7 +135,7 @@ async fn refuse_old_copy(context: &Context, body: &Body) -> Result<()> {
 pub struct Numbers {
     pub expect_seq: Option<Seq>,
     pub era: Era,
-    /// The last entry whose withdrawals its grants may undo.
+    /// The last entry whose withdrawals its grants may undo, or that its resumption says a recovery has kept.
     pub since: Seq,
 }
 
@@ -150,6 +152,8 @@ pub fn propose(
     let (Numbers { expect_seq, era, since }, mut after) = (numbers.unwrap_or_default(), None);
     let unsigned = |(at, action): (usize, Action)| {
         let (id, expect_seq) = (new_id(deadline), expect_seq.map(|seq| seq.saturating_add(at as u64)));
+        let is_grant = action.changes().iter().any(|change| change.gives().is_some());
+        let since = if at == 0 || is_grant { since } else { 0 };
         let order =
             Order::knowing(if since > 0 || action.needs_era(expect_seq) { era } else { 0 }, since, after);
         // A creation that repeats another is not filed under its own ID.

@@ -10,7 +10,7 @@ use crate::{print, print::Out};
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use keelway_client::{AppChange, AppError, ReadError, Swept};
-use keelway_format::{Era, NsId};
+use keelway_format::{Change, Era, NsId};
 use serde_json::json;
 
 /// One policy may be tens of megabytes.
@@ -48,6 +48,9 @@ impl Args {
         };
         match remaining {
             (era, steps) if !steps.is_empty() => {
+                if steps.last() != Some(&Change::Resume { era, open }) {
+                    print::note("This leaves the namespace shut. Once it is saved, run the command again.");
+                }
                 self.delivery.in_era(era).send(context, out, ns, steps).await
             }
             (era, _) => {

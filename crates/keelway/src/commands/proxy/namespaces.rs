@@ -234,8 +234,15 @@ pub async fn resume(
 ) -> Answer<Report> {
     call.proxy.need_admin()?;
     let open = shut != Some(true);
-    let (asked, (_, steps)) =
-        (Change::Resume { era, open }, call.client.resumption(ns, (&*call.signer.key).into(), open).await?);
+    let (asked, key) = (Change::Resume { era, open }, &*call.signer.key);
+    // Its first steps would be the consent to an era that the caller has not named.
+    let steps = match call.client.resumable(ns, key.into(), open).await? {
+        (present, true) if present == era => match call.client.begin_resumption(ns, key, open).await? {
+            Ok((_, steps)) => steps,
+            Err(unsaved) => return Ok(Report::new(&unsaved, None, Some(&call.signer.name))),
+        },
+        _ => Vec::new(),
+    };
     call.query.era.get_or_insert(Number::Whole(era.into()));
     call.change(ns, Changes::new(if steps.last() == Some(&asked) { steps } else { vec![asked] })).await
 }

@@ -172,3 +172,38 @@ fn a_takeover_of_a_frozen_namespace_counts_only_under_the_latest_commitment() {
         expect(matches!(take(&fresh)?, Outcome::Saved(_)), "its successor needs no owner")
     });
 }
+
+#[test]
+#[ignore = "a limit: the survivor and its backup are as they would be if nothing had been written"]
+fn a_recovery_keeps_a_write_that_no_survivor_holds() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.kill(C);
+        stage.bid(A, "second")?;
+        stage.lose(&[A, B])?;
+        stage.start(C);
+        stage.run_for(ms(3_000))?;
+        stage.recover()?;
+        stage.end_in(1, G, &ALL[..2])
+    });
+}
+
+#[test]
+#[ignore = "open: tail-ends-at-change-of-owners"]
+fn a_recovery_keeps_a_last_write_that_follows_a_change_of_owners() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        let (user, app, heir) = (stage.via(A), stage.app.clone(), stage.new_key());
+        let rotation = Action::change(Change::SetOwners(Owners::one(heir.public())));
+        let drafts = [Draft::new(app.ns, &app.owner, rotation), Draft::data(app.ns, &stage.bidder, "second")];
+        for sent in drafts.map(|draft| stage.send(user, draft, ms(5_000))) {
+            expect(matches!(stage.await_outcome(sent)?, Outcome::Saved(_)), "both are saved")?;
+        }
+        stage.run_for(ms(2))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        stage.start(B);
+        stage.run_for(ms(3_000))?;
+        stage.recover()?;
+        stage.end_in(1, G, &ALL[..2])
+    });
+}
