@@ -32,7 +32,7 @@ The same record solves two other problems. If a lost change replaced the recover
 - A namespace from which something was withheld needs clients of 0.7.0. Below network version 13 nothing is withheld.
 - A resumption takes one more round trip there. A member that serves readers of that namespace has its gateways ask again once.
 
-The network model has the rule as `ResumeNamesFirst`. In 1,500 random restores, 146 plans withheld something and 132 resumptions saved it.
+The network model has the rule as `ResumeNamesFirst`. In 1,500 random restores, 146 runs withheld something, and 132 saw it saved. The judge then found two mistakes in 3,000 more. A running node called its copies complete up to its last commit, though its index lagged, so a saved tail passed for a dead one. And a roster that no backup held passed for one of the first version.
 
 ## What is left
 

@@ -15,7 +15,7 @@ use keelway_member::messages::record::{Checkpoint, Row};
 use keelway_member::replica::{Replica, Saved};
 use keelway_recover::backup::Note;
 use keelway_recover::{Backup, Committed, Range, Source, Unapplied};
-use keelway_roster::version::{LATEST, V0_7, Version};
+use keelway_roster::version::{LATEST, V0_7, founded_at};
 use keelway_store::{Disk, StoreError};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ pub fn begin_backup(
 ) -> Result<Backup, StoreError> {
     let mut directory = Directory::new(founding).map_err(damaged)?;
     let (mut decrees, mut handovers, mut tickets) = (Vec::new(), Vec::<Handover>::new(), Vec::new());
-    let (mut notes, mut version) = (Vec::new(), None::<Version>);
+    let (mut notes, mut version) = (Vec::new(), founded_at(directory.founding()));
     let scanned = keelway_store::scan_meta(disk, |key, value| {
         match decode(key)? {
             Row::Handover(..) => handovers.push(decode(value)?),
@@ -48,7 +48,7 @@ pub fn begin_backup(
                 notes.extend((base.index > 0).then_some(Note::Seat { committee, generation, is_pinned }));
             }
             Row::Withheld(ns) if prefix.covers(ns) => notes.push(Note::Withheld(decode(value)?)),
-            Row::DataVersion => version = Some(decode(value)?),
+            Row::DataVersion => version = version.max(decode(value)?),
             Row::Admission(_) => {
                 let entry: Entry = decode(value)?;
                 if entry.seq == 1 || DecreeProof::is_rotation(&entry.write) {
@@ -66,10 +66,10 @@ pub fn begin_backup(
         Err(StoreError::Damaged(_)) if unapplied.has_gaps => (decrees, handovers, notes) = Default::default(),
         scanned => scanned?,
     }
-    // The stewards' tool may be as old as the oldest node.
-    if version.is_some_and(|version| version < V0_7) {
+    // The stewards' tool may be as old as the oldest node. A damaged folder may have lost its version.
+    if version < V0_7 && !unapplied.has_gaps {
         unapplied.unsettled.clear();
-    } else if version.is_some() && !unapplied.has_gaps {
+    } else if !unapplied.has_gaps {
         let settled = unapplied.settled.iter();
         notes.extend(settled.map(|(&(committee, era), &time)| Note::Settled { committee, era, time }));
     }
@@ -133,6 +133,7 @@ impl JournalTail {
             for batch in &committed {
                 entries(batch).for_each(|one| self.unapplied.add(one));
                 take_ops(&mut self.unapplied, batch, (committee, era), &directory);
+                note_settled(&mut self.unapplied, (committee, era), batch.header.time);
             }
             unsettled.extend(doubted.iter().flat_map(entries).filter(|one| prefix.covers(one.ns)));
         }
@@ -193,7 +194,6 @@ pub(crate) fn unapplied(range: &Range, committees: &Committees, host: &Host) -> 
         for batch in replica.committed_batches() {
             take_ops(&mut unapplied, batch, place, &host.directory);
         }
-        note_settled(&mut unapplied, place, replica.ledger.time);
         let doubted = unsettled_by(replica, host).filter(|entries| range.holds(entries.ns));
         doubted.for_each(|entries| unapplied.add_doubted(&entries));
     }
@@ -205,6 +205,7 @@ pub(crate) fn unsettled_by(replica: &Replica, host: &Host) -> impl Iterator<Item
     replica.unsettled_batches().flat_map(move |batch| entries_of(batch, place, false, &host.directory))
 }
 
+/// A running node's index may lack what it has applied, so of that only a checkpoint's time counts.
 fn note_settled(unapplied: &mut Unapplied, place: (Prefix, Era), time: Time) {
     let latest = unapplied.settled.entry(place).or_default();
     *latest = time.max(*latest);
@@ -225,9 +226,8 @@ fn is_decreed_away(ns: NsId, (committee, era): (Prefix, Era), directory: &Direct
         .any(|decree| decree.era > era && decree.replaces(&Prefix::whole(ns)) && !decree.replaces(&committee))
 }
 
-/// Takes a committed batch's time, tickets, handovers and floors.
+/// Takes a committed batch's tickets, handovers and floors.
 fn take_ops(unapplied: &mut Unapplied, batch: &Batch, place: (Prefix, Era), directory: &Directory) {
-    note_settled(unapplied, place, batch.header.time);
     for op in batch.header.ops.iter().filter(|_| rule("core.unapplied_ops_count")) {
         match *op {
             Op::Ticket(ref ticket) => unapplied.tickets.push(**ticket),

@@ -31,6 +31,7 @@ use keelway_format::{
     Action, Author, Decree, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits,
 };
 use keelway_marks::rule;
+use keelway_roster::version;
 use lasting::{Sightings, Source};
 use merge::Backups;
 use roster::RosterCopy;
@@ -183,7 +184,7 @@ pub fn plan(
         options.earlier.carry_over(&mut roster, &directory);
         (roster, Vec::new())
     };
-    if roster.fold.version() > keelway_roster::version::LATEST {
+    if roster.fold.version() > version::LATEST {
         return Err(Error::TooOld(roster.fold.version()));
     }
     succession::check(&roster, &inquest, &directory)?;
@@ -256,7 +257,8 @@ pub fn plan(
     }
 
     let origins = backups.origins();
-    let withholds = roster.fold.version() >= keelway_roster::version::V0_7;
+    // A roster that no backup holds has not folded its founding in.
+    let withholds = roster.fold.version().max(version::founded_at(&options.founding)) >= version::V0_7;
     let (taken, sources) =
         backups.merge((&mut decree, &pins), (&rotations, withholds), (&directory, options.spread), seed)?;
     let unheard = unheard(&caller.holdings(&nodes, &decree.committees)?, &sources);
