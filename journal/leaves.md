@@ -17,7 +17,9 @@ The leave of 0.6.0 was every entry that set a retention, owners or recovery keys
 
 For each of the two limits of a retention, a leave keeps the entries that began and ended its tightest span and its latest span, and its present setting. Leaving out the others can only make a limit seem to last longer, so a sound floor is always explained. A source could always leave entries out, so no check is weaker against a faulty one.
 
-The first guess was that a grant could be judged by `Policy::entitles`. A grant that gives back a withdrawn role names the withdrawal, which no leave holds, so leaves are judged by rank alone.
+Two leaves were first joined by picking from their entries again. A limit whose end had been left out then seemed the tightest, and displaced the real one, so a member that held that end found the floor unexplained. The property test showed it at seed 849. A join now keeps every retention of both.
+
+Another wrong guess was that a grant could be judged by `Policy::entitles`. A grant that gives back a withdrawn role names the withdrawal, which no leave holds, so leaves are judged by rank alone.
 
 ## What stays long
 

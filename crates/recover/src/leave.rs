@@ -67,7 +67,7 @@ impl Gathering {
             _ if entry.seq == 1 => self.chain.push(entry),
             [Change::SetOwners(_) | Change::Delete] => self.chain.push(entry),
             [Change::Recover(_)] => self.chain.extend(self.commitment.take().into_iter().chain([entry])),
-            [Change::Trim { .. }] if self.trim.as_ref().map(floor_of) <= Some(floor_of(&entry)) => {
+            [Change::Trim { .. }] if self.trim.as_ref().and_then(floor_of) <= floor_of(&entry) => {
                 self.trim = Some(entry)
             }
             [change] if change.settings().iter().any(|one| matches!(one, Setting::Recovery(_))) => {
@@ -83,49 +83,46 @@ impl Gathering {
     }
 
     /// The leave that these entries give together with `other`, which may be of a history that a recovery has lost.
+    ///
+    /// It keeps all of `other`'s retentions, since one that seems to last until the next may have ended sooner.
     pub fn join(self, other: Vec<Entry>) -> Vec<Entry> {
-        let mut joined = Self::default();
-        self.into_entries(other).into_iter().for_each(|entry| joined.add(entry));
-        joined.drop_idle_appointments();
-        joined.into_entries(Vec::new())
-    }
-
-    /// Keeps the last grant to the trim's signer, and the overseers who may have made either.
-    fn drop_idle_appointments(&mut self) {
-        let is_group = self.chain.first().is_some_and(
-            |entry| matches!(&entry.write.body.action, Action::Create(first) if first.is_group()),
-        );
-        let Some(trim) = self.trim.as_ref().filter(|_| is_group && rule("recover.leaves_prove_admins"))
-        else {
-            return self.appointments.clear();
-        };
-        let granted = |entry: &Entry, key| entry.write.body.action.changes()[0].granted_keys().contains(&key);
-        let is_basis = |entry: &&Entry| {
-            entry.seq < trim.seq && trim.write.signatures().any(|(key, _)| granted(entry, key))
-        };
-        let oversees =
-            |entry: &Entry| matches!(entry.write.body.action.changes(), [Change::SetOverseers { .. }]);
-        let basis =
-            self.appointments.iter().filter(|entry| !oversees(entry)).rfind(is_basis).map(|entry| entry.seq);
-        self.appointments.retain(|entry| Some(entry.seq) == basis || oversees(entry));
-    }
-
-    fn into_entries(self, other: Vec<Entry>) -> Vec<Entry> {
         let mut all = self.chain;
         all.extend(self.commitment.into_iter().chain(self.appointments).chain(self.trim));
         all.extend(self.age.into_entries().chain(self.bytes.into_entries()).chain(other));
         let mut seen = BTreeSet::new();
         all.retain(|entry| seen.insert((entry.seq, entry.write.hash())));
         all.sort_by_key(|entry| entry.seq);
+        let trim =
+            all.iter().filter(|entry| floor_of(entry).is_some()).max_by_key(|entry| floor_of(entry)).cloned();
+        let is_group = all.first().is_some_and(
+            |entry| matches!(&entry.write.body.action, Action::Create(first) if first.is_group()),
+        );
+        let admins_trim = trim.as_ref().filter(|_| is_group && rule("recover.leaves_prove_admins"));
+        let basis = admins_trim.and_then(|trim| all.iter().rfind(|entry| entitles(entry, trim))).cloned();
+        all.retain(|entry| match change_in(entry) {
+            Some(Change::Trim { .. }) => trim.as_ref() == Some(entry),
+            Some(Change::SetOverseers { .. }) => admins_trim.is_some(),
+            Some(change) if !change.roles().is_empty() => basis.as_ref() == Some(entry),
+            _ => true,
+        });
         all
     }
 }
 
-fn floor_of(trim: &Entry) -> Seq {
-    match trim.write.body.action.changes() {
-        [Change::Trim { floor }] => trim.seq.min(*floor),
-        _ => 0,
-    }
+fn change_in(entry: &Entry) -> Option<&Change> {
+    entry.write.body.action.changes().first().filter(|_| entry.seq > 1)
+}
+
+fn floor_of(entry: &Entry) -> Option<Seq> {
+    let Some(Change::Trim { floor }) = change_in(entry) else { return None };
+    Some(entry.seq.min(*floor))
+}
+
+/// Whether `entry` is an earlier grant of `Admin` to a signer of `trim`.
+fn entitles(entry: &Entry, trim: &Entry) -> bool {
+    let grant =
+        change_in(entry).filter(|change| entry.seq < trim.seq && change.roles().contains(&Role::Admin));
+    grant.is_some_and(|grant| trim.write.signatures().any(|(key, _)| grant.granted_keys().contains(&key)))
 }
 
 /// The rights by which the next entry of a leave is judged.

@@ -132,22 +132,23 @@ pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(Ns
     let mut all = Vec::new();
     for Leave { ns, entries, bytes } in leave {
         let (mut last, mut rights) = (store::size(disk, ns)?, Rights::new(ns));
-        let (mut history, mut gathering) = (History::default(), Gathering::default());
-        let mut take = |rights: &mut Rights, entry| {
+        let (mut history, mut own, mut later) = (History::default(), Gathering::default(), Vec::new());
+        read_policy(disk, ns, |entry| {
             rights.learn(&entry);
             history.fold(&entry);
-            gathering.add(entry);
-        };
-        read_policy(disk, ns, |entry| take(&mut rights, entry))?;
+            own.add(entry);
+        })?;
         for entry in entries {
             if last < entry.seq && (rights.admit(&entry) || !rule("core.leave_is_signed")) {
                 last = entry.seq;
-                take(&mut rights, entry);
+                rights.learn(&entry);
+                history.fold(&entry);
+                later.push(entry);
             }
         }
         let History { trimmed, aged, sized, .. } = history.at(now);
         let sized = sized.filter(|(fewest, _)| *fewest <= bytes).map_or(0, |(_, until)| until);
-        all.push((ns, Grounds { leave: gathering.join(Vec::new()), below: trimmed.max(sized), aged }));
+        all.push((ns, Grounds { leave: own.join(later), below: trimmed.max(sized), aged }));
     }
     Ok(all)
 }
@@ -214,7 +215,7 @@ mod tests {
             let leave = gathering.join(Vec::new());
             assert!(leave.len() <= 12, "seed {seed}");
             let (whole, barred) = fold(all.iter());
-            for size in [1, all.len() / 2 + 1] {
+            for size in (1..=all.len()).step_by(1 + all.len() / 4) {
                 let later = leave.iter().filter(|entry| entry.seq > size as Seq);
                 let (short, barred_by_leave) = fold(all[..size].iter().chain(later));
                 assert_eq!(
