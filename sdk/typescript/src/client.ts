@@ -421,12 +421,6 @@ export class Client {
       );
     const send = (change: Change, id = options.id, reading?: Reading) =>
       this.send(ns, { kind: "change", change }, { ...options, id, reading });
-    if (thaws(asked) && options.expectSeq === undefined)
-      return send(asked).then((first) => {
-        const terms = namingWhatWasKept(first);
-        const again = { ...options, id: options.id ?? first.id, ...terms };
-        return terms ? this.send(ns, { kind: "change", change: asked }, again) : first;
-      });
     if (!setsClosing(asked)) return send(asked);
     const read = () =>
       this.wholePolicy(ns, { key: [this.signer(options)].flat()[0], timeoutMs: options.timeoutMs });
@@ -805,7 +799,13 @@ export class Client {
   private send(ns: string, action: Action, options: WriteOptions & Since): Promise<Written> {
     const id = this.id(ns);
     const draft = { ...this.terms(id, options), action };
-    return this.session.writes.draft(id, draft, this.timeout(options));
+    const sending = this.session.writes.draft(id, draft, this.timeout(options));
+    if (action.kind !== "change" || !thaws(action.change) || draft.expectSeq !== null || draft.since)
+      return sending;
+    return sending.then((first) => {
+      const terms = namingWhatWasKept(first);
+      return terms ? this.send(ns, action, { ...options, id: options.id ?? first.id, ...terms }) : first;
+    });
   }
 
   /** @internal Sends a write that expects a number which no log reaches, past the outbox. */
