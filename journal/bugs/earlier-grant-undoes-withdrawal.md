@@ -10,4 +10,4 @@ The grant now names only the withdrawal that it was told of, and only if that ca
 Two clocks are compared, so a withdrawal that is stamped within 100 ms and one round trip of the call counts as earlier, and so does one that is already trimmed. Those calls overlap, and either order is right for them.
 A TypeScript grant of several entries still names the head, once the first withdrawal that it met has proved earlier.
 
-It is tested by `a_grant_gives_back_no_role_that_was_withdrawn_after_its_call` and its twin in TypeScript. Giving a role back reads one entry in place of a head.
+It is tested by `a_grant_gives_back_no_role_that_was_withdrawn_after_its_call` and its twin in TypeScript. Giving a role back takes one more round trip, to read that entry.

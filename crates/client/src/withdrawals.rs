@@ -115,24 +115,25 @@ impl Client {
         });
     }
 
-    /// The present era, if entry `at` was in the log when a call was made at `called`.
-    async fn era_if_earlier(&self, draft: &Draft, at: Seq, called: Instant) -> Option<Era> {
+    /// The present era and entry `at`, if that was in the log when a call was made at `called`. A node could name an
+    /// entry that is still to come, so the certified last one stands in for any beyond it.
+    async fn if_earlier(&self, draft: &Draft, at: Seq, called: Instant) -> Option<(Era, Seq)> {
         let (access, age) = (Access::Key(draft.key.clone()), called.elapsed().saturating_sub(STAMP_SLACK));
-        let (head, entry) =
-            match self.look(&Read { access: access.clone(), ..Read::new(draft.ns) }, Start::At(at)).await {
-                Err(ReadError::Trimmed { .. }) => (self.head(draft.ns, access).await.ok()?, None),
-                looked => looked.ok()?,
-            };
-        let is_later = entry
-            .is_some_and(|entry| u128::from(head.item.time.0.saturating_sub(entry.time.0)) < age.as_millis());
-        (at <= head.item.size && !is_later).then(|| head.certificate.statement.era())
+        let head = self.head(draft.ns, access.clone()).await.ok()?;
+        let at = at.min(head.item.size);
+        let time = match self.look(&Read { access, ..Read::new(draft.ns) }, Start::At(at)).await {
+            Err(ReadError::Trimmed { .. }) => 0,
+            looked => looked.ok()?.1?.time.0,
+        };
+        let is_earlier = u128::from(head.item.time.0.saturating_sub(time)) >= age.as_millis();
+        is_earlier.then(|| (head.certificate.statement.era(), at))
     }
 
     async fn give_back(&self, draft: Draft, grant: u64, called: Instant, mut written: Written) -> Written {
         let id = draft.id.clone().or(written.id().map(|id| id.to_string()));
         for _ in 0..TRIES {
             let Outcome::NotYet(NotYet::Withdrawn { at }) = written.outcome else { break };
-            let Some(era) = self.era_if_earlier(&draft, at, called).await else { break };
+            let Some((era, at)) = self.if_earlier(&draft, at, called).await else { break };
             // An expected number stays one of the caller's era.
             let is_of_other_era = draft.expect_seq.is_some() && draft.era.unwrap_or(0) != era;
             if is_of_other_era || self.call_order().is_overtaken(grant, &draft) {

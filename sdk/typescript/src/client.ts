@@ -484,10 +484,13 @@ export class Client {
       return Infinity;
     };
     const look = async (at: number) => {
-      const [head, time] = await Promise.all([this.head(ns, as), timeOf(at).catch(longAgoIfTrimmed)]);
+      const head = await this.head(ns, as);
+      // A node could name an entry that is still to come.
+      const seq = Math.min(at, head.lastSeq);
+      const time = await timeOf(seq).catch(longAgoIfTrimmed);
       // An expected number stays one of the caller's era.
       const { expectSeq, era = 0 } = plainNumbers(this.id(ns), options);
-      return expectSeq === undefined || era === head.era ? { head, time } : undefined;
+      return expectSeq === undefined || era === head.era ? { head, seq, time } : undefined;
     };
     const sending = send(options);
     return this.calls.giveBack(this.id(ns), grant, calledAt, sending, look, (first, era, since) =>

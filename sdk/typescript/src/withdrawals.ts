@@ -46,7 +46,7 @@ export class CallOrder {
     grant: Change,
     calledAt: number,
     sending: Promise<Written>,
-    look: (at: number) => Promise<{ head: Head; time: number } | undefined>,
+    look: (at: number) => Promise<{ head: Head; seq: number; time: number } | undefined>,
     send: (first: Written, era: number, since: number) => Promise<Written>,
   ): Promise<Written> {
     const number = ++this.lastGrant;
@@ -60,12 +60,12 @@ export class CallOrder {
         tries++
       ) {
         const ageMs = Math.max(0, performance.now() - calledAt - STAMP_SLACK_MS);
-        const { head, time = Infinity } = (await look(written.at).catch(() => undefined)) ?? {};
-        if (!head || written.at > head.lastSeq || Math.max(0, head.time - time) < ageMs) break;
+        const { head, seq = 0, time = Infinity } = (await look(written.at).catch(() => undefined)) ?? {};
+        if (!head || Math.max(0, head.time - time) < ageMs) break;
         if (rolesIn(ns, grant).some((role) => (this.withdrawnAfter.get(role) ?? 0) >= number)) break;
         // Each entry of a long list may have met a withdrawal of its own.
         const isLong = "keys" in grant && grant.keys.length > LIMITS.keysPerChange;
-        written = await send(first, head.era, isLong ? head.lastSeq : written.at);
+        written = await send(first, head.era, isLong ? head.lastSeq : seq);
       }
       return written;
     } finally {

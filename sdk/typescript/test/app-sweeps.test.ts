@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Client, Key, saved } from "keelway";
+import { type Client, Key, saved, WriteError } from "keelway";
 import { History } from "../src/app-history.js";
 import { decode } from "../src/format/codec.js";
 import { Domain, hashing, toHex } from "../src/format/hash.js";
@@ -43,7 +43,11 @@ async function paused(
     },
   });
   const ended = call(await client(t, { urls: [url], discover: false }));
-  await (isKilled ? ended.catch(() => undefined) : ended);
+  // A grant that a withdrawal has overtaken rightly fails.
+  await ended.catch((error: unknown) => {
+    const isOvertaken = error instanceof WriteError && error.written.reason === "withdrawn";
+    if (!isKilled && !isOvertaken) throw error;
+  });
   await work;
 }
 

@@ -27,7 +27,9 @@ fn paused(
         None
     };
     let ran = relayed(shell, meddle, |flags| shell.run(&format!("{command} {flags} --timeout 60s")));
-    assert!(ran.code == 0 || is_killed, "{command}: {ran:?}");
+    // A grant that a withdrawal has overtaken rightly fails.
+    let is_overtaken = command.contains(" grant ") && ran.code == 5 && ran.stderr.contains("withdrew");
+    assert!(ran.code == 0 || is_killed || is_overtaken, "{command}: {ran:?}");
     meanwhile.is_none()
 }
 
