@@ -225,7 +225,7 @@ impl Submit {
         for write in &copies[0].0 {
             closing::refuse_past_unless_saved(context, &write.body).await?;
             refuse_old_copy(context, &write.body).await?;
-            stewards::check_proposed(context, &write.body.action, &self.laggards).await?;
+            stewards::check_proposed(context, &write.body, &self.laggards).await?;
         }
         signals::defer()?;
         let (client, last) = (context.client()?, copies[0].0.len() - 1);
@@ -275,6 +275,9 @@ impl Submit {
             if step == last || report.exit != Exit::Done {
                 let exit = report.show(out)?;
                 let changes = write.body.action.changes().to_vec();
+                if exit == Exit::Done {
+                    stewards::confirm_removal(context, write.body.ns, &changes).await?;
+                }
                 if exit == Exit::Done
                     && context.signer().is_ok()
                     && matches!(write.body.action, Action::Change(_))

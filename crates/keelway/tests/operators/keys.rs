@@ -192,6 +192,7 @@ fn a_change_of_key_needs_a_member_to_spare_and_its_signer_and_can_be_repeated() 
     // The node may be in the middle of its restart.
     eventually(shell, &rotate);
     shell.ok("keelway node doctor --config home/dev/node1/node.toml; keelway key new next");
+    shell.ok("keelway operator remove acme --propose removal; keelway sign removal --key steward");
 
     shell.fails(5, "keelway operator rotate acme next --key acme", "only the stewards");
     shell.fails(2, "keelway operator rotate acme acme --key steward", "in use");
@@ -200,7 +201,7 @@ fn a_change_of_key_needs_a_member_to_spare_and_its_signer_and_can_be_repeated() 
     for old in [text(&before["name"]), text(&before["name"]), "acme".into()] {
         shell.ok(&format!("keelway operator rotate {old} next --key steward"));
     }
-    for overtaken in ["operator rotate acme stray --key steward", "submit late"] {
+    for overtaken in ["operator rotate acme stray --key steward", "submit late", "submit removal"] {
         shell.fails(1, &format!("keelway {overtaken}"), "has been replaced");
     }
     let after = shell.json(0, "keelway operator list");

@@ -89,7 +89,7 @@ impl Operator {
                 let (removal, is_proposal) = (roster.dismissal(key), delivery.is_proposal());
                 let exit = delivery.send(context, out, context.network()?, vec![removal.clone()]).await?;
                 if exit == Exit::Done && !is_proposal {
-                    stewards::check_removal(context, context.network()?, &removal).await?;
+                    stewards::confirm_removal(context, context.network()?, &[removal]).await?;
                 }
                 return Ok(exit);
             }

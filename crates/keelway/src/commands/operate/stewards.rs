@@ -5,8 +5,8 @@ use crate::commands::{change::Proposing, proposal};
 use crate::{context::Context, exit::Exit, print, print::Out, report::Report, signals};
 use anyhow::{Result, ensure};
 use keelway_client::Draft;
-use keelway_format::{Action, Change, Grants, NsId, decode};
-use keelway_roster::Record;
+use keelway_format::{Action, Body, Change, Grants, NsId, PublicKey, decode};
+use keelway_roster::{Record, Roster};
 
 fn record_in(action: &Action) -> Option<Record> {
     let Action::Data { payload: keelway_format::Payload::Bytes(bytes), invitation: None } = action else {
@@ -45,9 +45,12 @@ pub(super) fn deed(record: Record) -> Option<String> {
     }
 }
 
-/// Fails if a proposed record would now do harm.
-pub async fn check_proposed(context: &Context, action: &Action, laggards: &Laggards) -> Result<()> {
-    match record_in(action) {
+/// Fails if a proposed record would now do harm, or a proposed removal would miss its operator.
+pub async fn check_proposed(context: &Context, body: &Body, laggards: &Laggards) -> Result<()> {
+    if let Some(keys) = removed_keys(context, body.ns, body.action.changes()) {
+        return check_removal(&keelway_ops::roster::read(context.client()?).await?, keys);
+    }
+    match record_in(&body.action) {
         Some(Record::Version(version)) => laggards.check_proposed(context, version).await,
         Some(Record::OperatorKey { old, new }) => {
             super::rotate::check_succession(&keelway_ops::roster::read(context.client()?).await?, old, new)
@@ -56,14 +59,14 @@ pub async fn check_proposed(context: &Context, action: &Action, laggards: &Lagga
     }
 }
 
-/// Fails if `change` is the removal of an operator that has since gone on under another key. A change of key can land at
-/// any moment, so call this after the removal too.
-pub async fn check_removal(context: &Context, ns: NsId, change: &Change) -> Result<()> {
-    let Change::Revoke { keys, grants: Grants::Fall } = change else { return Ok(()) };
-    if ns != context.network()? {
-        return Ok(());
-    }
-    let roster = keelway_ops::roster::read(context.client()?).await?;
+/// The keys that these changes of `ns` remove from the roster, with their grants.
+fn removed_keys<'a>(context: &Context, ns: NsId, changes: &'a [Change]) -> Option<&'a [PublicKey]> {
+    let [Change::Revoke { keys, grants: Grants::Fall }] = changes else { return None };
+    context.network().is_ok_and(|network| network == ns).then_some(keys)
+}
+
+/// Fails if an operator has had one of `keys`, and goes on under another.
+fn check_removal(roster: &Roster, keys: &[PublicKey]) -> Result<()> {
     for latest in keys.iter().map(|key| roster.latest_key(*key)) {
         ensure!(
             keys.contains(&latest) || !roster.operators.contains_key(&latest),
@@ -72,6 +75,14 @@ pub async fn check_removal(context: &Context, ns: NsId, change: &Change) -> Resu
         );
     }
     Ok(())
+}
+
+/// Fails if these saved changes are a removal that a change of key has overtaken since they were checked. A removal may
+/// retire the only node that the client knows, so a roster that cannot be read is no failure.
+pub async fn confirm_removal(context: &Context, ns: NsId, changes: &[Change]) -> Result<()> {
+    let Some(keys) = removed_keys(context, ns, changes) else { return Ok(()) };
+    let roster = keelway_ops::roster::glance(context.client()?, context.global.timeout).await;
+    roster.map_or(Ok(()), |roster| check_removal(&roster, keys))
 }
 
 /// Proposes `steps`, or sends them in order as the only steward who must sign.
