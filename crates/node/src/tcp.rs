@@ -47,6 +47,9 @@ pub struct Path {
     pub window_bytes: usize,
     pub flying_bytes: usize,
     pub unsent_bytes: usize,
+    pub packet_bytes: usize,
+    /// In all. It wraps.
+    pub delivered_packets: u32,
     /// How many times in a row it has waited in vain for an acknowledgement.
     pub timeouts: u8,
     pub has_lost_packets: bool,
@@ -75,6 +78,8 @@ impl Path {
             window_bytes: bytes(info.tcpi_snd_cwnd),
             flying_bytes: bytes(flying),
             unsent_bytes: info.tcpi_notsent_bytes as usize,
+            packet_bytes: bytes(1),
+            delivered_packets: info.tcpi_delivered,
             timeouts: info.tcpi_retransmits,
             has_lost_packets: info.tcpi_total_retrans > 0,
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
@@ -92,12 +97,14 @@ impl Path {
         1000 * (self.unsent_bytes + bytes) / self.window_bytes.max(1)
     }
 
-    /// Whether bytes wait for its window. A receiver that does not read leaves the window empty.
-    pub fn is_full(&self) -> bool {
-        self.unsent_bytes > 0 && self.flying_bytes >= self.window_bytes * 3 / 4
+    /// Whether bytes wait for these windows. A receiver that does not read leaves a window empty.
+    pub fn are_full<'a>(paths: impl Iterator<Item = &'a Self> + Clone) -> bool {
+        let sum = |part: fn(&Self) -> usize| paths.clone().map(part).sum::<usize>();
+        sum(|path| path.unsent_bytes) > sum(Self::room_bytes)
+            && sum(|path| path.flying_bytes) >= sum(|path| path.window_bytes) * 3 / 4
     }
 
-    /// Whether its window is small from lost packets. On a path that is itself full, a queue lengthens the round trip.
+    /// Whether its window may be small from random losses. A long queue shows a path that is itself full.
     pub fn is_lossy(&self) -> bool {
         self.has_lost_packets
             && self.least_round_trip >= Self::LONG

@@ -34,6 +34,8 @@ pub(super) const STRAND: LinkId = LinkId(1);
 const BUSY_REVIEW: Duration = Duration::from_secs(1);
 /// A longer dial would back off as the stuck strands have.
 const DIAL_FOR: Duration = Duration::from_secs(2);
+/// What the kernel holds of a lossy strand, beyond its window.
+const UNSENT_BYTES: u32 = 16 << 10;
 /// How many of the peer's strands may wait to be taken in.
 const ARRIVING: usize = 16;
 
@@ -65,6 +67,10 @@ impl Carrier for Socket {
 
     fn set_urgent(&self, is_urgent: bool, tick: &Tick) {
         tick.set_urgent(self.tcp(), is_urgent);
+    }
+
+    fn hold_little(&self) {
+        _ = socket2::SockRef::from(self.tcp()).set_tcp_notsent_lowat(UNSENT_BYTES);
     }
 
     fn reset(self) {

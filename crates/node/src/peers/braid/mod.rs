@@ -3,7 +3,7 @@
 //! A braid starts with one strand, and on a sound path never has another. It asks for more in two cases:
 //!
 //! - A connection that halves its rate at each lost packet carries under 2 MB/s between distant sites that lose one in
-//!   a thousand. So pieces go to the first strand whose window has room, and if none has, the strands are doubled.
+//!   a thousand. So pieces go to the first strand whose window has room, and while none has, [`width`] tries more.
 //! - After a cut, the kernel waits about as long again before it next tries a connection. So a braid whose strands are
 //!   stuck keeps dialling, and sends what they hold on the first strand that gets through.
 //!
@@ -14,6 +14,7 @@ mod pieces;
 mod strand;
 #[cfg(test)]
 mod tests;
+mod width;
 
 pub use pieces::StrandId;
 pub use strand::Carrier;
@@ -27,12 +28,11 @@ use std::time::Duration;
 use strand::Strand;
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
+use width::{Full, MOST_STRANDS, Width};
 
-/// A braid asks for no more than this for the sake of its rate.
-const MOST_STRANDS: usize = 16;
 /// Both ends may have asked at once, and stuck strands are closed only after another has come.
 const MOST_TAKEN_IN: usize = 2 * MOST_STRANDS + 2;
-/// A braid with one strand asks the kernel about it once in so many bytes.
+/// A braid that uses one strand asks the kernel about it once in so many bytes.
 const LOOK_BYTES: usize = 64 << 10;
 /// A long write is cut no smaller, since the loss of a lone packet is found only by a timer.
 const LEAST_PIECE_BYTES: usize = 4 << 10;
@@ -48,8 +48,10 @@ pub struct Braid<C> {
     pieces: Pieces,
     /// Those that were closed. The other end must be told, and their pieces sent again.
     closed: Vec<StrandId>,
-    /// How many strands it would like added.
+    width: Width,
+    /// How many strands it would like added, and whether it has asked for its width since the last review.
     wanted: usize,
+    has_asked: bool,
     unlooked_bytes: usize,
     unreviewed_pieces: usize,
     /// Waits for room in the window, or for a free strand.
@@ -65,7 +67,9 @@ impl<C: Carrier> Braid<C> {
             strands: vec![Strand::new(StrandId(1), first, true)],
             pieces: Pieces::default(),
             closed: Vec::new(),
+            width: Width::default(),
             wanted: 0,
+            has_asked: false,
             unlooked_bytes: 0,
             unreviewed_pieces: 0,
             writer: None,
@@ -100,7 +104,7 @@ impl<C: Carrier> Braid<C> {
     /// should come soon.
     pub fn review(&mut self) -> bool {
         let (now, is_stuck) = (Instant::now(), self.close_stuck());
-        self.wanted = self.wanted.max(is_stuck.into());
+        (self.wanted, self.has_asked) = (self.wanted.max(is_stuck.into()), false);
         let first = self.strands.iter().position(|strand| strand.is_proven);
         for (at, strand) in self.strands.iter_mut().enumerate() {
             strand.is_heard = false;
@@ -181,7 +185,7 @@ impl<C: Carrier> Braid<C> {
     }
 
     fn may_write(&self) -> bool {
-        self.pieces.has_room() && self.strands.iter().any(Strand::is_free)
+        self.pieces.has_room() && self.in_use().any(|at| self.strands[at].is_free())
     }
 
     /// Waits until a write would be taken. One slow strand does not hold that up.
@@ -196,44 +200,65 @@ impl<C: Carrier> Braid<C> {
 
     pub fn poll_write(&mut self, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         ready!(self.poll_free(context))?;
-        self.unlooked_bytes += bytes.len();
-        let looks = self.strands.len() > 1 || self.unlooked_bytes >= LOOK_BYTES;
-        let mut ways = Vec::new();
-        for (at, strand) in self.strands.iter().enumerate().filter(|(_, strand)| strand.is_free()) {
-            ways.push((at, if looks { strand.carrier.path() } else { Path::default() }));
-            if ways.iter().map(|(_, path)| path.room_bytes()).sum::<usize>() >= 2 * bytes.len() {
-                break;
-            }
-        }
-        if looks {
-            self.unlooked_bytes = 0;
-            self.ask_for_more(&ways, context);
-        }
-        let mut rest = bytes;
-        while !rest.is_empty() && self.pieces.has_room() {
+        let mut ways = self.look(bytes.len(), context);
+        let (mut rest, is_alone) = (bytes, self.width.strands() == 1);
+        while !rest.is_empty() && !ways.is_empty() && self.pieces.has_room() {
             let (whole, least) = (rest.len().min(PIECE_BYTES), rest.len().min(LEAST_PIECE_BYTES));
             let roomy = ways.iter().position(|(_, path)| path.room_bytes() >= least);
             let soonest = || (0..ways.len()).min_by_key(|way| ways[*way].1.wait_for(least));
-            let (way, is_alone) = (roomy.or_else(soonest).expect("a strand is free"), ways.len() == 1);
+            let way = roomy.or_else(soonest).expect("a strand is free");
             let (at, path) = &mut ways[way];
             let len = if is_alone { whole } else { path.room_bytes().clamp(least, whole) };
             let strand = &mut self.strands[*at];
             strand.queue(self.pieces.cut(&rest[..len], strand.id));
             (strand.is_used, path.unsent_bytes, rest) = (true, path.unsent_bytes + len, &rest[len..]);
+            if roomy.is_none() && !is_alone {
+                // Its window may halve, and the whole stream would wait for what it holds.
+                ways.remove(way);
+            }
             self.unreviewed_pieces += 1;
         }
         Poll::Ready(self.drive(context).map(|()| bytes.len() - rest.len()))
     }
 
-    fn ask_for_more(&mut self, ways: &[(usize, Path)], context: &mut Context) {
-        if self.strands.len() < MOST_STRANDS
-            && self.strands.iter().all(|strand| strand.is_proven)
-            && ways.iter().all(|(_, path)| path.is_full())
-            && ways.iter().any(|(_, path)| path.is_lossy())
-        {
-            self.wanted = self.strands.len().min(MOST_STRANDS - self.strands.len());
+    /// The free strands that a write of so many bytes may use, each with its path if that is worth asking for.
+    fn look(&mut self, len: usize, context: &mut Context) -> Vec<(usize, Path)> {
+        let width = self.width.strands();
+        self.unlooked_bytes += len;
+        if width == 1 && self.unlooked_bytes < LOOK_BYTES && !self.width.is_sampling() {
+            return Vec::from_iter(self.in_use().map(|at| (at, Path::default())));
+        }
+        let (mut ways, mut room_bytes) = (Vec::new(), 0);
+        for at in self.in_use() {
+            let path = self.strands[at].carrier.path();
+            ways.push((at, path));
+            room_bytes += if self.strands[at].is_free() { path.room_bytes() } else { 0 };
+            if room_bytes >= 2 * len {
+                break;
+            }
+        }
+        let is_full = Path::are_full(ways.iter().map(|(_, path)| path));
+        let full = (is_full && ways.len() == width).then(|| Full {
+            delivered_bytes: ways.iter().map(|(at, path)| self.strands[*at].newly_delivered(path)).sum(),
+            round_trip: ways[0].1.least_round_trip,
+            is_lossy: ways.iter().any(|(_, path)| path.is_lossy()),
+        });
+        if width > 1 || full.as_ref().is_some_and(|full| full.is_lossy) {
+            ways.iter().for_each(|(at, _)| self.strands[*at].hold_little());
+        }
+        self.width.look(full, Instant::now());
+        self.unlooked_bytes = 0;
+        let lacking = self.width.strands().saturating_sub(self.strands.len());
+        if is_full && lacking > 0 && (self.width.strands() > width || !self.has_asked) {
+            (self.wanted, self.has_asked) = (lacking, true);
             context.waker().wake_by_ref();
         }
+        ways.retain(|(at, _)| self.strands[*at].is_free());
+        ways
+    }
+
+    fn in_use(&self) -> impl Iterator<Item = usize> {
+        (0..self.strands.len()).filter(|at| self.strands[*at].is_proven).take(self.width.strands())
     }
 
     pub fn poll_read(&mut self, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {

@@ -22,6 +22,9 @@ pub trait Carrier: AsyncRead + AsyncWrite + Unpin {
     /// See [`crate::tick::Urgency`].
     fn set_urgent(&self, is_urgent: bool, tick: &Tick);
 
+    /// Has it take only a little more than it can send at once.
+    fn hold_little(&self);
+
     /// Closes it without waiting for what it has yet to deliver.
     fn reset(self);
 }
@@ -40,6 +43,8 @@ pub(super) struct Strand<C> {
     /// Whether it has carried a piece since the last review, and when one last found that.
     pub is_used: bool,
     pub used_at: Instant,
+    delivered_packets: u32,
+    holds_little: bool,
     pub incoming: Vec<u8>,
     outgoing: VecDeque<Bytes>,
     is_unflushed: bool,
@@ -56,6 +61,8 @@ impl<C: Carrier> Strand<C> {
             tells_of: Vec::new(),
             is_used: false,
             used_at: Instant::now(),
+            delivered_packets: 0,
+            holds_little: false,
             incoming: Vec::new(),
             outgoing: VecDeque::new(),
             is_unflushed: false,
@@ -77,6 +84,18 @@ impl<C: Carrier> Strand<C> {
         if self.is_unsettled && !self.is_unflushed && self.carrier.path().is_settled() {
             (self.is_unsettled, self.tells_of) = (false, Vec::new());
         }
+    }
+
+    pub fn hold_little(&mut self) {
+        if !std::mem::replace(&mut self.holds_little, true) {
+            self.carrier.hold_little();
+        }
+    }
+
+    /// The bytes that have arrived since the last call.
+    pub fn newly_delivered(&mut self, path: &Path) -> usize {
+        let before = std::mem::replace(&mut self.delivered_packets, path.delivered_packets);
+        path.delivered_packets.wrapping_sub(before) as usize * path.packet_bytes
     }
 
     pub fn is_stuck(&self) -> bool {

@@ -30,6 +30,8 @@ impl Carrier for End {
 
     fn set_urgent(&self, _: bool, _: &Tick) {}
 
+    fn hold_little(&self) {}
+
     fn reset(self) {
         let pipe = &mut *self.0[0].lock();
         (pipe.flying, pipe.is_closed) = (Vec::new(), !pipe.is_cut);
@@ -143,6 +145,8 @@ const FULL_AND_LOSSY: Path = Path {
     window_bytes: 60_000,
     flying_bytes: 60_000,
     unsent_bytes: 9_000,
+    packet_bytes: 1_448,
+    delivered_packets: 0,
     timeouts: 0,
     has_lost_packets: true,
     round_trip: Duration::from_millis(31),
@@ -163,7 +167,8 @@ fn both_streams_arrive_once_and_in_order_whatever_becomes_of_all_strands_but_one
                 0 | 1 if pair.pipes.len() < MOST_STRANDS => pair.add(random.random_range(2..u64::MAX)),
                 2 if others.count() > 0 => pair.cut(strand),
                 3..6 => _ = pair.ends[end].review(),
-                6..15 => pair.pipes[strand][end].lock().path.window_bytes = len,
+                6 => pair.ends[end].width = Width::of(1 << random.random_range(0..4)),
+                7..15 => pair.pipes[strand][end].lock().path.window_bytes = len,
                 15..40 => _ = pair.write(end, &noise[random.random_range(0..40_000)..][..len]),
                 40..60 => _ = pair.read(end, len).map(Result::unwrap),
                 _ => pair.carry(strand, end, len),
@@ -190,14 +195,21 @@ fn a_stream_of_several_windows_needs_no_answer_and_waits_for_its_reader() {
     assert!(pair.is_level());
 }
 
-#[test]
-fn only_a_long_path_that_is_full_from_losses_gets_more_strands() {
-    let wanted = |path| {
-        let mut pair = Pair::new();
-        pair.pipes[0][0].lock().path = path;
+/// A pair whose first strand has had this path for a second of writes.
+async fn strained(path: Path) -> Pair {
+    let mut pair = Pair::new();
+    pair.pipes[0][0].lock().path = path;
+    for _ in 0..10 {
         pair.write(0, &[0; LOOK_BYTES]);
-        pair.ends[0].take_wanted()
-    };
+        pair.settle();
+        tokio::time::advance(Duration::from_millis(100)).await;
+    }
+    pair
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_long_path_that_is_full_from_losses_gets_more_strands() {
+    let wanted = async |path| strained(path).await.ends[0].take_wanted();
     let short = Duration::from_micros(90);
     let others = [
         Path { has_lost_packets: false, ..FULL_AND_LOSSY },
@@ -206,15 +218,17 @@ fn only_a_long_path_that_is_full_from_losses_gets_more_strands() {
         Path { round_trip: Duration::from_millis(200), ..FULL_AND_LOSSY },
         Path { round_trip: short, least_round_trip: short, ..FULL_AND_LOSSY },
     ];
-    assert_eq!((wanted(FULL_AND_LOSSY), others.map(wanted)), (1, [0; 5]));
+    assert_eq!(wanted(FULL_AND_LOSSY).await, 1);
+    for path in others {
+        assert_eq!(wanted(path).await, 0);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn pieces_pass_a_full_strand_and_a_strand_that_goes_unused_is_closed() {
-    let mut pair = Pair::new();
+    let mut pair = strained(FULL_AND_LOSSY).await;
     pair.add(2);
     pair.settle();
-    pair.pipes[0][0].lock().path = FULL_AND_LOSSY;
     pair.pipes[1][0].lock().path.window_bytes = 20_000;
     pair.write(0, &[0; 10_000]);
     assert_eq!([0, 1].map(|strand| pair.pipes[strand][0].lock().flying.len() / 1000), [0, 10]);
