@@ -195,11 +195,12 @@ fn a_stream_of_several_windows_needs_no_answer_and_waits_for_its_reader() {
     assert!(pair.is_level());
 }
 
-/// A pair whose first strand has had this path for a second of writes.
+/// A pair whose first strand has had this path for three seconds of writes.
 async fn strained(path: Path) -> Pair {
     let mut pair = Pair::new();
     pair.pipes[0][0].lock().path = path;
-    for _ in 0..10 {
+    for _ in 0..30 {
+        pair.pipes[0][0].lock().path.delivered_packets += 150;
         pair.write(0, &[0; LOOK_BYTES]);
         pair.settle();
         tokio::time::advance(Duration::from_millis(100)).await;

@@ -13,6 +13,12 @@ const SAMPLE_ROUND_TRIPS: u32 = 6;
 /// Twice the strands must carry this many times as much, in one of so many samples.
 const GAIN: f64 = 1.3;
 const FAILURES: u32 = 2;
+/// Strands that carry less than this each in a round trip find their losses by time-outs, which stall the whole stream.
+const CRAMPED_BYTES: f64 = 6.0 * 1448.0;
+/// They are doubled only if they carry this much.
+const ROOMY_BYTES: f64 = 8.0 * 1448.0;
+/// On a thin path even a trial does harm. So a lone strand must carry this much.
+const AMPLE_BYTES: f64 = 32.0 * 1448.0;
 /// The wait before a trial is repeated doubles between these.
 const FIRST_WAIT: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(64);
@@ -66,40 +72,44 @@ impl Width {
         if self.full_for > SAMPLE_ROUND_TRIPS * full.round_trip {
             let bytes_per_s = self.delivered_bytes as f64 / self.full_for.as_secs_f64();
             let is_behind = 2 * self.full_for > now - began;
-            eprintln!(
-                "WIDTH {:p} level {} rate {:.0} behind {is_behind} lossy {}",
-                self,
-                self.level,
-                bytes_per_s / 1000.,
-                full.is_lossy
-            );
             (self.began, self.full_for, self.delivered_bytes) = Default::default();
-            self.judge(bytes_per_s, is_behind, full.is_lossy, now);
+            let least_bytes = if self.level == 0 { AMPLE_BYTES } else { ROOMY_BYTES };
+            let flight_bytes = bytes_per_s * full.round_trip.as_secs_f64() / self.strands() as f64;
+            if self.level > 0 && flight_bytes < CRAMPED_BYTES {
+                self.levels[self.level].bytes_per_s = 0.0;
+                self.go_back(now);
+            } else if is_behind {
+                // Strands that keep up are full only while their windows happen to be small, which says little.
+                self.judge(bytes_per_s, full.is_lossy && flight_bytes >= least_bytes, now);
+            }
         }
     }
 
-    /// Strands that keep up are full only while their windows happen to be small, so such a sample counts for no failure.
-    fn judge(&mut self, bytes_per_s: f64, is_behind: bool, is_lossy: bool, now: Instant) {
+    fn go_back(&mut self, now: Instant) {
+        (self.level, self.failures, self.full_at) = (self.level - 1, 0, None);
+        let level = &mut self.levels[self.level];
+        level.wait = (2 * level.wait).clamp(FIRST_WAIT, LONGEST_WAIT);
+        level.waits_until = Some(now + level.wait);
+    }
+
+    fn judge(&mut self, bytes_per_s: f64, may_grow: bool, now: Instant) {
         self.levels[self.level].bytes_per_s = bytes_per_s;
-        let this = self.levels[self.level];
         // A new strand's window is large at first, so the sample that a trial was held against may have been too high.
-        let was_better = |above: &Level| above.bytes_per_s >= GAIN * bytes_per_s;
-        let was_better = is_behind && self.levels.get(self.level + 1).is_some_and(was_better);
+        let was_better =
+            self.levels.get(self.level + 1).is_some_and(|above| above.bytes_per_s >= GAIN * bytes_per_s);
+        let is_due = was_better || self.levels[self.level].waits_until.is_none_or(|until| until <= now);
         if let Some(below) = self.levels[..self.level].last_mut().filter(|_| !was_better) {
             if bytes_per_s < GAIN * below.bytes_per_s {
-                self.failures += u32::from(is_behind);
+                self.failures += 1;
                 if self.failures == FAILURES {
-                    below.wait = (2 * below.wait).clamp(FIRST_WAIT, LONGEST_WAIT);
-                    below.waits_until = Some(now + below.wait);
-                    (self.level, self.failures, self.full_at) = (self.level - 1, 0, None);
+                    self.go_back(now);
                 }
                 return;
             }
             below.wait /= 2;
         }
         self.failures = 0;
-        let is_due = was_better || this.waits_until.is_none_or(|until| until <= now);
-        if is_lossy && is_due && self.level + 1 < LEVELS {
+        if may_grow && is_due && self.level + 1 < LEVELS {
             (self.level, self.full_at) = (self.level + 1, None);
         }
     }
@@ -137,13 +147,19 @@ mod tests {
     }
 
     #[test]
+    fn a_thin_path_gets_no_trial() {
+        let used = run(&mut Width::default(), 10, &mut Instant::now(), |_| 1_000_000);
+        assert!(used.iter().all(|strands| *strands == 1));
+    }
+
+    #[test]
     fn they_go_back_to_one_when_the_path_turns_thin_and_return_when_it_only_loses_more() {
         let (mut width, mut now) = (Width::default(), Instant::now());
         let mut ends_at = |rate: fn(usize) -> usize| {
             let mut used = run(&mut width, 10, &mut now, rate).split_off(500);
             *used.select_nth_unstable(250).1
         };
-        let rates: [fn(usize) -> usize; 3] = [|strands| strands << 21, |strands| strands << 17, |_| 1 << 16];
+        let rates: [fn(usize) -> usize; 3] = [|strands| strands << 21, |strands| strands << 19, |_| 1 << 19];
         assert_eq!(rates.map(&mut ends_at), [MOST_STRANDS, MOST_STRANDS, 1]);
     }
 }
