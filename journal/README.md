@@ -41,6 +41,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Moving a busy committee's lead to the shortest path](leader-placement.md)
 - [Catch-up copies namespaces, and there is no undo](catch-up.md)
 - [Catch-up does not take one member's word](one-members-word.md)
+- [What a leave holds](leaves.md)
 - [One bound on what a node keeps for absent members](backlog.md)
 - [A chain of handovers that no message holds](long-chains.md)
 - [A committee's time is its majority's](agreed-time.md)
@@ -59,6 +60,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [A crowd that falls behind](crowds-that-fall-behind.md)
 - [A second member stands in for one that stalls](deputies.md)
 - [A quiet link that turns busy](cold-links.md)
+- [Links that lose packets, or are cut](braids.md)
 - [A trace that stays in the product](trace.md)
 - [Who may send each message between nodes](senders.md)
 - [Packing writes on a link](packing-writes.md)
@@ -74,6 +76,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [A number's era is what the caller passes](numbers.md)
 - [Whether an earlier plan was applied](earlier-plans.md)
 - [What a resumption repeats](resumption.md)
+- [Withholding a survivor's last writes](withheld-entries.md)
 - [Where the scenarios of restores went](scenarios-of-restores.md)
 
 ### Rights, proofs and security
@@ -145,6 +148,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 
 - [Gap-free reading lives in the client](readers.md) (partly replaced since)
 - [Followers share one copy of their gaps, and private pages are relayed](one-way-to-read.md)
+- [Where a read starts](starts.md)
 - [Readers are paced by their own acknowledgements](pacing-readers.md)
 - [A stream goes on from its cursor](resuming-streams.md)
 - [A gateway has one ordered stream](one-stream.md)
@@ -196,6 +200,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Power loss and partitions on separate machines](separate-machines.md) (partly replaced since)
 - [A long run, start-up against size, and upgrading under load](long-run.md)
 - [The scripts of apps, once only owners list](app-scripts.md)
+- [Ordering an app's sweeps](ordering-sweeps.md)
 - [Trying to break the fixes of 0.6.0](breaking-the-fixes.md)
 - [What the fixes of 0.6.0 cost, and what they leave](after-the-fixes.md)
 - [One suite for three clients](conformance.md)

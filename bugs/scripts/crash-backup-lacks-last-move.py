@@ -26,4 +26,7 @@ with Network(3, THREE, STILL) as net:
     for file in nightly(net, net.nodes):
         code, lines, why = net.run("export", "orders", "--backup", file, "--out", "orders.export", "--replace")
         exported.append(0 if code else lines[0]["last_seq"])
-    finish(max(exported) < max(saved), f"of {max(saved)} entries, the backups export {exported}: {why.partition('.kwb: ')[2]}")
+    finish(
+        max(exported) < max(saved),
+        f"of {max(saved)} entries, the backups export {exported}: {why.partition('.kwb: ')[2]}",
+    )

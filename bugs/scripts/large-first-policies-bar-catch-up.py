@@ -30,7 +30,9 @@ with Network(3) as net:
         first = b"\0" + bytes.fromhex(net.id) + u32(len(name)) + name + owners + (u32(0) if CONTROL else u32(1) + grant)
         ns = stresslib.H(2, first)
         url = f"{net.nodes[0].url}/v1/ns/{ns.hex()}/writes"
-        HTTP.open(urllib.request.Request(url, signer.write(ns, b"\1" + first), {"Content-Type": "application/octet-stream"}))
+        HTTP.open(
+            urllib.request.Request(url, signer.write(ns, b"\1" + first), {"Content-Type": "application/octet-stream"})
+        )
         lots.append(ns.hex())
         if CONTROL:
             client.grant(ns.hex(), bidders)

@@ -37,4 +37,6 @@ with Network(5, THREE, STILL) as net:
     net.ok("sign", "plan", "--key", "steward")
     code, _, why = net.text("recover", "apply", "plan", "--timeout", "8s")
     down = [name for name in names if net.text("read", name, "--timeout", "8s" if code == 0 else "2s")[0]]
-    finish(bool(code or down), f"`apply` exits {code}, and {len(down)} of 12 namespaces cannot be read: {last(why)[:120]}")
+    finish(
+        bool(code or down), f"`apply` exits {code}, and {len(down)} of 12 namespaces cannot be read: {last(why)[:120]}"
+    )
