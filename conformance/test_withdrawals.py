@@ -133,10 +133,11 @@ def test_a_resumption_repeats_a_lost_withdrawal_once(network: Network, connect: 
     assert fate(client.call("resume", ns, open=True)) == 3
 
     recover(network.back_up(ns), late)
-    assert fate(client.call("resume", ns, open=True)) == 6
+    assert fate(client.call("resume", ns, open=True)) == 7
+    assert [entry["kind"] for entry in network.log(ns)[3:]] == ["resume", "set", "withdraw", "resume"]
     assert fate(client.write(ns, b"bid", ALICE)) == NOT_WRITER
-    assert fate(client.call("grant", ns, keys=[ALICE.public])) == 7
+    assert fate(client.call("grant", ns, keys=[ALICE.public])) == 8
 
     recover(network.back_up(ns), late)
-    assert fate(client.call("resume", ns, open=True)) == 8
-    assert fate(client.write(ns, b"bid", ALICE)) == 9
+    assert fate(client.call("resume", ns, open=True)) == 9
+    assert fate(client.write(ns, b"bid", ALICE)) == 10
