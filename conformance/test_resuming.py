@@ -155,12 +155,7 @@ def test_only_the_latest_recovery_key_takes_over_a_frozen_app(network: Network, 
     network.cli("ns", "set", "house", "--recovery", ALICE.public)
     house.lot("<rotten>")
     network.cli("ns", "set", "house", "--recovery", BOB.public)
-    marker = house.client.create("marker")
-    backup, config = network.home / "whole.kwb", str(network.home / "dev/node1/node.toml")
-    assert fate(house.client.write(marker, b"<the last write>")) == 2
-    while not (backup.exists() and b"<the last write>" in backup.read_bytes()):
-        network.cli("node", "backup", str(backup), "--config", config, "--replace")
-    recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
+    recover_past_a_bad_byte(network, house.client, house.client.create("marker"))
     assert house("recover", ALICE, keys=[ALICE.public])["reason"] == "not_entitled"
     assert house("recover", BOB, keys=[BOB.public]) == {}
     assert house.client.call("resume", house.catalog, BOB, open=True)["outcome"] == "saved"
@@ -178,3 +173,84 @@ def test_a_proposed_takeover_names_what_the_recovery_has_kept(network: Network) 
     network.cli("ns", "recover", ns, "fresh", "--propose", proposal, "--era", "1")
     network.cli("sign", proposal, "--key", "fresh")
     assert network.cli("submit", proposal)[-1]["seq"] == 4
+
+
+def recover_past_a_bad_byte(network: Network, client: Client, marker: str) -> None:
+    """Recovers from one backup, which shows every write so far and has the payloads `<rotten>` damaged."""
+    backup, config = network.home / "whole.kwb", str(network.home / "dev/node1/node.toml")
+    assert fate(client.write(marker, b"<the last write>")) == 2
+    while not (backup.exists() and b"<the last write>" in backup.read_bytes()):
+        network.cli("node", "backup", str(backup), "--config", config, "--replace")
+    recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
+
+
+def test_a_lost_recovery_key_counts_after_a_shut_resumption_and_a_second_recovery(
+    network: Network, connect: Connect
+) -> None:
+    def takes_over(ns: str, key: str) -> bool:
+        arguments = ["ns", "recover", ns, key, "--key", key, "--home", str(network.home)]
+        done = subprocess.run([BINARY, *arguments], capture_output=True, text=True, check=False)
+        assert done.returncode == 0 or "lacks the right" in done.stdout + done.stderr
+        return done.returncode == 0
+
+    client = connect()
+    spaces = first, second, sold, renewed = [client.create(name) for name in ("a", "b", "c", "d")]
+    for name in "leaked", "fresh", "buyer":
+        network.cli("key", "new", name)
+    for ns in spaces:
+        network.cli("ns", "set", ns, "--recovery", "leaked")
+        client.write(ns, b"<rotten>")
+    for ns in first, second:
+        network.cli("ns", "set", ns, "--recovery", "fresh")
+    # The former owner's resumption cannot follow these changes, so only the bar stands for them.
+    for ns in sold, renewed:
+        network.cli("ns", "rotate", ns, "buyer")
+        network.cli("ns", "set", ns, "--recovery", "fresh", "--key", "buyer")
+    marker = client.create("marker")
+    recover_past_a_bad_byte(network, client, marker)
+    assert [resume(client, ns, open=False) for ns in spaces] == [4, 4, 3, 3]
+    assert takes_over(first, "fresh")
+    network.cli("ns", "set", renewed, "--recovery", "buyer")
+
+    recover(network, network.back_up(first, second, sold, renewed, marker))
+    assert [takes_over(ns, "leaked") for ns in (second, sold, renewed)] == [False] * 3
+    assert [takes_over(second, "fresh"), takes_over(renewed, "buyer")] == [True] * 2
+
+
+def test_a_lost_extension_stands_although_the_earlier_time_has_passed(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    spaces = extended, closed = [client.create(name) for name in ("extended", "closed")]
+    earlier = int(time.time() * 1000) + 20_000
+    for ns in spaces:
+        client.call("close_at", ns, time=earlier)
+        client.write(ns, b"<rotten>")
+        assert fate(client.call("close_at", ns, time=earlier + 3_600_000)) == 4
+    assert fate(client.call("close", closed)) == 5
+    recover_past_a_bad_byte(network, client, client.create("marker"))
+    time.sleep(max(0, earlier / 1000 + 1 - time.time()))
+    assert resume(client, extended) == 5
+    assert fate(client.write(extended, b"bid")) == 6
+    assert client.call("resume", closed, open=True) == {"error": "frozen"}
+
+
+def test_a_lost_retention_lapses_once_the_namespace_has_opened_unless_it_keeps_more(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    spaces = lapsed, longer, owed = [client.create(name) for name in ("lapsed", "longer", "owed")]
+    network.cli("ns", "set", longer, "--max-age", "1h")
+    early = network.back_up(*spaces)
+    for ns in spaces:
+        network.cli("ns", "set", ns, "--max-age", "2h")
+    late = network.back_up(*spaces)
+    recover(network, early)
+    assert [resume(client, lapsed), resume(client, longer), resume(client, owed, open=False)] == [2, 3, 2]
+    recover(network, network.back_up(*spaces), late)
+    assert [resume(client, ns) for ns in spaces] == [3, 6, 5]
+    assert [network.cli("ns", "policy", ns)[0].get("max_age_ms") for ns in spaces] == [
+        None,
+        7_200_000,
+        7_200_000,
+    ]

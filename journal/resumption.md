@@ -41,4 +41,4 @@ Each round of testing found a kind that the list lacked, most lately [a close](b
 | A flag on `resume` | It needs a spelling in five interfaces, and the log would not show that anybody chose |
 | They make the change again, or another that overrules it, while the namespace is shut | Chosen. The steps still follow from the log alone |
 
-Repeating a lost retention can drop data, and so can not repeating a lost lifting of one. The last committed word is what the owners asked for in both cases. A setting that is not known to be committed waits for them, unless it only keeps strangers out.
+Repeating a lost retention can drop data, and so can not repeating a lost lifting of one. The last committed word is what the owners asked for in both cases. But a retention that keeps less [lapses](bugs/second-resume-revives-lapsed-retention.md) once the namespace has opened without it. A setting that is not known to be committed waits for them, unless it only keeps strangers out.

@@ -14,7 +14,7 @@ A member can stop just after it has stored a batch. In one history the others co
 4. The leader answers a plain `Resume` or `Recover` with `Withheld`. The client signs it again with the order `Since`, which names the last entry that was kept for sure.
 5. The leader judges the tail on a copy of the log, and puts it in one batch with that write. Each run keeps its stamp, so deadlines and closing times hold as they did. Followers judge all of it again.
 
-The same record solves two other problems. If a lost change replaced the recovery commitment, it lists the commitments that may take over, and holds the owner-signed changes that a takeover needs before it. If the copy ends inside an atomic batch, `Since` names the entry before that batch.
+The same record solves two other problems. If a lost change replaced the recovery commitment, it lists the commitments that may take over, and holds the owner-signed changes, which land before the `Resume` or the takeover. So does a lost closing time, if the namespace would be closed without it. If the copy ends inside an atomic batch, `Since` names the entry before that batch.
 
 ## Options
 
@@ -39,5 +39,7 @@ The network model has the rule as `ResumeNamesFirst`. In 1,500 random restores, 
 - The former owners' `Resume` cannot follow a change of owners, so it stops the tail there. The change is repeated, and the writes after it are only archived.
 - A tail ends at 4 MiB, and the roster has none.
 - A takeover cannot have a lost commitment saved again if that change expected a number, or if the copy ends inside a batch. The former key is barred all the same, and the owners' `resume` repeats the change.
+- The former owners' shut `Resume` leaves out a commitment that follows a lost change of owners. No recovery key can then take over until a plain `resume` repeats both.
+- A lost closing time cannot be saved again if its change expected a number or waited for lost data, or if only lost data had kept the namespace open until its stamp. `resume` names it, and the owners can only close the namespace.
 - A page can end between the tail and its `Resume`. Until the next page, the reader's cursor then gives those entries to the earlier era. Its root still guards it.
 - A reader whose cursor lies inside the surviving start of a cut batch has a root that holds, and goes on.

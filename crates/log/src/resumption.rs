@@ -70,7 +70,7 @@ impl<'a> Resumption<'a> {
             let (closing, others): (Vec<_>, Vec<_>) =
                 self.settings(lost).into_iter().partition(|one| Loss::of_setting(one) == Loss::MayClose);
             steps.extend(others.into_iter().map(|setting| Change::set([setting])));
-            let is_due = !closing.is_empty() && !self.has_closed() && self.closes(lost).is_empty();
+            let is_due = !closing.is_empty() && !self.has_close() && self.closes(lost).is_empty();
             steps.extend(is_due.then(|| Change::set(closing)));
             steps.extend(repeats(lost, entries));
             steps.extend(self.deletes(lost).then_some(Change::Delete));
@@ -136,6 +136,23 @@ impl<'a> Resumption<'a> {
         self.has_since(era, |change| matches!(change, Change::Resume { open: true, .. }))
     }
 
+    fn has_opened_after(&self, time: Time) -> bool {
+        let opens =
+            |entry: &Entry| matches!(entry.write.body.action.changes(), [Change::Resume { open: true, .. }]);
+        self.entries.iter().any(|entry| entry.time > time && opens(entry))
+    }
+
+    /// Whether this retention would drop data that the log's own keeps. Like a deletion, it lapses once the namespace has
+    /// opened without it.
+    fn keeps_less(&self, lost: &Setting) -> bool {
+        let limit = |setting: &Setting| match *setting {
+            Setting::MaxAge(limit) | Setting::MaxBytes(limit) => limit,
+            _ => None,
+        };
+        let present = self.last_word(lost).and_then(|(_, last)| limit(&last));
+        limit(lost).is_some_and(|lost| present.is_none_or(|present| lost < present))
+    }
+
     /// The last setting of this field in the log, with its entry's stamp.
     fn last_word(&self, field: &Setting) -> Option<(Time, Setting)> {
         self.entries.iter().rev().find_map(|entry| {
@@ -168,6 +185,7 @@ impl<'a> Resumption<'a> {
         let is_outdated = |body: &Body, setting: &Setting| {
             let stamp = body.id.deadline();
             stamp > Time(0) && self.last_word(setting).is_some_and(|(time, _)| time > stamp)
+                || (self.keeps_less(setting) && self.has_opened_after(stamp))
         };
         latest.retain(|(body, setting)| self.lacks(setting, body.order.era()) && !is_outdated(body, setting));
         let mut settings = Vec::from_iter(latest.into_iter().map(|(_, setting)| setting));
@@ -192,6 +210,11 @@ impl<'a> Resumption<'a> {
         closing.is_closed(self.time)
     }
 
+    /// Whether an entry has closed it. Only then can no lost closing time matter.
+    fn has_close(&self) -> bool {
+        self.has(|_, change| *change == Change::Close)
+    }
+
     fn awaits_word_on_close(&self, era: Era) -> bool {
         !self.has_closed()
             && !self.has_opened(era)
@@ -209,7 +232,7 @@ impl<'a> Resumption<'a> {
         changes.extend(lost.iter().any(is_close).then_some(Change::Close));
         let (before, mut after) = (self.closing(), self.closing());
         changes.iter().for_each(|change| after.see_change(change));
-        let may_close = !self.has_closed() && (before.is_closed(self.time) || after.is_closed(self.time));
+        let may_close = !self.has_close() && (before.is_closed(self.time) || after.is_closed(self.time));
         if may_close { changes } else { Vec::new() }
     }
 
@@ -230,7 +253,7 @@ impl<'a> Resumption<'a> {
             }
             Change::Delete => self.owes_deletion(era),
             Change::Close => self.awaits_word_on_close(era),
-            _ if doubted.sets_closing() && self.has_closed() => false,
+            _ if doubted.sets_closing() && self.has_close() => false,
             _ => doubted
                 .settings()
                 .iter()

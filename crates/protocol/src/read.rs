@@ -238,8 +238,9 @@ pub enum ReadError {
     /// Only a resumption gets this. It has left the namespace shut.
     #[error(
         "the recovery of era {era} lost changes that only the owners can weigh: {}. The namespace admits only them until \
-         they make each again, or overrule it, and then resume again. To overrule a close, set `close_at`, even to none. \
-         For a revocation grant the keys, for a setting or owners set them, and for a deletion write one entry",
+         they make each again, or overrule it, and then resume again. To overrule a close, set `close_at`, even to none, \
+         or close the namespace if that is refused. For a revocation grant the keys, for a setting or owners set them, \
+         and for a deletion write one entry",
         Vec::from_iter(lost.iter().map(ToString::to_string)).join("; ")
     )]
     Undecided { era: Era, lost: Vec<keelway_format::Change> },

@@ -22,7 +22,8 @@ pub struct Withheld {
     pub kept: Seq,
     /// The entries after `size` that may have been saved.
     pub tail: Vec<Run>,
-    /// The lost changes that lead to the latest recovery commitment. A takeover has them saved again before it.
+    /// The lost changes that lead to the latest recovery commitment or closing time. They are saved again just before the
+    /// write that resumes the namespace, since no later entry can have their stamps.
     pub handovers: Vec<Run>,
     /// The only commitments under which a takeover counts, if the log's own has been replaced.
     pub heirs: Option<Vec<Hash>>,
@@ -52,6 +53,6 @@ impl Withheld {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.kept == self.size && self.tail.is_empty() && self.heirs.is_none()
+        self.kept == self.size && self.tail.is_empty() && self.handovers.is_empty() && self.heirs.is_none()
     }
 }

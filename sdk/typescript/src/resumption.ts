@@ -22,8 +22,8 @@ const CLOSING: Field[] = ["closeAt", "extendMs", "closeBy"];
 
 const UNDECIDED =
   "The namespace admits only them until they make each again, or overrule it, and then resume again. To overrule a " +
-  "close, set `closeAt`, even to null. For a revocation grant the keys, for a setting or owners set them, and for a " +
-  "deletion write one entry";
+  "close, set `closeAt`, even to null, or close the namespace if that is refused. For a revocation grant the keys, " +
+  "for a setting or owners set them, and for a deletion write one entry";
 
 /**
  * The changes to send in order, or none if the namespace is already as asked. The last is the `resume` that was asked
@@ -91,7 +91,7 @@ class Losses {
       changeFor(Object.fromEntries(fields.map((one) => [one, settings[one]])));
     const closing = fieldsOf(settings).filter((field) => CLOSING.includes(field));
     const others = fieldsOf(settings).filter((field) => !CLOSING.includes(field));
-    const isDue = closing.length > 0 && !this.hasClosed() && this.closes().length === 0;
+    const isDue = closing.length > 0 && !this.hasClose() && this.closes().length === 0;
     return [
       ...this.trim(),
       ...others.map((field) => only([field])),
@@ -143,6 +143,22 @@ class Losses {
     return this.hasSince(era, (change) => change.kind === "resume" && change.open);
   }
 
+  private hasOpenedAfter(stamp: number): boolean {
+    return this.policy.entries.some(({ time, write }) => {
+      const change = changeOf(write);
+      return time > stamp && change?.kind === "resume" && change.open;
+    });
+  }
+
+  /**
+   * Whether this retention would drop data that the log's own keeps. Like a deletion, it lapses once the namespace has
+   * opened without it.
+   */
+  private keepsLess(field: Field, value: unknown): boolean {
+    if (field !== "maxAgeMs" && field !== "maxBytes") return false;
+    return typeof value === "number" && value < (this.present[field] ?? Infinity);
+  }
+
   /** Whether the log lacks a setting that `era` has lost. Whoever sets one part of the closing has decided on all. */
   private lacks(field: Field, value: unknown, era: number): boolean {
     const overrules = CLOSING.includes(field) ? isClosing : (change: Change) => field in settingsOf(change);
@@ -158,7 +174,9 @@ class Losses {
       const [value, stamp] = [settingsOf(changeOf(write)!)[field], write.id.deadline];
       // The seed of a later era may have come from a longer copy.
       const last = this.policy.entries.filter(({ settings }) => field in settings).at(-1);
-      const isOutdated = stamp > 0 && last !== undefined && last.time > stamp;
+      const isOutdated =
+        (stamp > 0 && last !== undefined && last.time > stamp) ||
+        (this.keepsLess(field, value) && this.hasOpenedAfter(stamp));
       return this.lacks(field, value, namedEra(write.order)) && !isOutdated ? [[field, value]] : [];
     });
     return Object.fromEntries(owed);
@@ -166,8 +184,13 @@ class Losses {
 
   /** Whether it has closed, however late its last data came. */
   private hasClosed(): boolean {
-    const { entries, head } = this.policy;
-    return entries.some(({ kind }) => kind === "close") || hasClosed(this.present, head.time, head.time);
+    const { time } = this.policy.head;
+    return this.hasClose() || hasClosed(this.present, time, time);
+  }
+
+  /** Whether an entry has closed it. Only then can no lost closing time matter. */
+  private hasClose(): boolean {
+    return this.policy.entries.some(({ kind }) => kind === "close");
   }
 
   private awaitsWordOnClose(era: number): boolean {
@@ -183,7 +206,7 @@ class Losses {
     );
     const mayClose =
       isClosed || [this.present, { ...this.present, ...settings }].some((one) => hasClosed(one, time));
-    if (!mayClose || this.hasClosed()) return [];
+    if (!mayClose || this.hasClose()) return [];
     const changes = fields.map((field) => changeFor({ [field]: settings[field] }));
     return isClosed ? [...changes, { kind: "close" }] : changes;
   }
@@ -212,7 +235,7 @@ class Losses {
       default: {
         const settings = settingsOf(doubted);
         const lapses = (field: Field) => (field === "public" || field === "open") && settings[field];
-        if (isClosing(doubted) && this.hasClosed()) return false;
+        if (isClosing(doubted) && this.hasClose()) return false;
         return fieldsOf(settings).some((field) => !lapses(field) && this.lacks(field, settings[field], era));
       }
     }

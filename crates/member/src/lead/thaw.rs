@@ -8,7 +8,7 @@ use keelway_format::{Change, Decline, Hashed, IdKey, NotYet, Run, Seen, Time, Wr
 use keelway_log::{Decision, Known, Log};
 use keelway_marks::rule;
 use keelway_recover::Withheld;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A resumption or a takeover that may land, with the writes that may go before it.
 pub(super) struct Thaw {
@@ -24,9 +24,20 @@ fn takes_over(write: &Write) -> bool {
     matches!(write.body.action.changes(), [Change::Recover(_)])
 }
 
+fn only_moves_closing(write: &Write) -> bool {
+    write.body.action.changes().iter().any(|one| one.sets_closing() && one.recovery().is_none())
+}
+
+/// Whether a lost change of the closing goes before `thaw`: the namespace would be closed without it, and stays shut. In
+/// any other case the owners can repeat it later, and may have a lost close to weigh first.
+fn needs_closing(thaw: &Write, log: &Log, now: Time) -> bool {
+    !matches!(thaw.body.action.changes(), [Change::Resume { open: true, .. }])
+        && log.policy().is_some_and(|policy| policy.is_closed(now))
+}
+
 /// Whether the write would resume the namespace, and must then say which entries were kept.
 fn must_name_kept(withheld: &Withheld, write: &Write, log: &Log) -> bool {
-    let has_more = !withheld.tail.is_empty() || (takes_over(write) && !withheld.handovers.is_empty());
+    let has_more = !withheld.tail.is_empty() || !withheld.handovers.is_empty();
     write.resumed_era() == Some(withheld.era)
         && (has_more || withheld.kept < withheld.size)
         && is_frozen(withheld, log)
@@ -90,8 +101,7 @@ impl Thaw {
                 runs.iter().flat_map(|run| writes(run).into_iter().map(move |one| (run.time, one, is_tail))),
             )
         };
-        let handovers = if takes_over(write) { &withheld.handovers[..] } else { &[] };
-        Some(Self { writes: [of(&withheld.tail, true), of(handovers, false)].concat() })
+        Some(Self { writes: [of(&withheld.tail, true), of(&withheld.handovers, false)].concat() })
     }
 
     /// Those whose IDs must be looked up.
@@ -110,7 +120,18 @@ impl Thaw {
         };
         let lands = |log: &Log, ids: &_| log.judge(thaw, now, known(ids, thaw)) == Decision::Accept;
         let (mut taken, mut most, mut last, mut has_gap) = (Vec::new(), None, tip.applied_time, false);
+        let awaited = BTreeSet::from_iter(self.writes().filter_map(|write| write.after));
         for (time, write, is_tail) in &self.writes {
+            // An entry with a later stamp may have overruled a lost change. A takeover overrules both.
+            let is_latest = *time >= tip.applied_time;
+            let is_due = if only_moves_closing(write) && !awaited.contains(&write.id_key()) {
+                is_latest && needs_closing(thaw, &log, now)
+            } else {
+                is_latest || takes_over(thaw)
+            };
+            if !(*is_tail || is_due) {
+                continue;
+            }
             let time = last.max(*time).min(now);
             let is_accepted = log.judge_numbered(write, time, known(&ids, write)) == Decision::Accept;
             has_gap |= *is_tail && (!is_accepted || tip.may_be_a_repeat(write));

@@ -318,6 +318,7 @@ impl<R: Read + Seek> Backups<R> {
                     doubted.get_or_insert_default().doubt(&write);
                 }
                 let may_differ = doubted.is_some()
+                    || tails.has_bars()
                     || copies.iter().any(|(_, copy)| {
                         copy.is_damaged()
                             || !copy.claim.is_usable
@@ -371,6 +372,7 @@ impl<R: Read + Seek> Backups<R> {
                     let whole = Vec::from_iter(whole.map(|((at, copy), _)| (*at, copy)));
                     let settled = |at| settled.get(&(at, directory.owner(ns).committee)).copied();
                     let last_kept = chosen.as_ref().map_or(1, |best| best.kept);
+                    tails.lift_bars(|one| seeded.lifts_bar_in(one));
                     let withheld =
                         tails.choose((seed, decree.era), &whole, settled, (lost.handovers(), last_kept));
                     if withholds && !withheld.is_empty() {

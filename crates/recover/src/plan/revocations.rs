@@ -3,6 +3,7 @@
 
 use crate::backup::Claim;
 use crate::backup::read::Data;
+use crate::withheld::Withheld;
 use keelway_format::{
     Action, Change, DecreeProof, Entry, Era, Hash, Hashed, LostRevocation, Run, Setting, Time, Write,
     check_writes,
@@ -57,7 +58,7 @@ pub(super) struct Lost {
     pub unjudged: Vec<Write>,
     /// A close, and the settings that are the last words on their fields, each with its stamp if that is known.
     pub words: Vec<(Time, Change)>,
-    /// The committed changes that lead to the last word on the recovery commitment, if that is lost.
+    /// The committed changes that lead to a lost last word on the recovery commitment, or on the seed's closing time.
     handovers: Vec<Entry>,
 }
 
@@ -112,6 +113,16 @@ impl Revocations {
         Some(LostRevocation::new(write, &self.histories.first()?.first()?.write))
     }
 
+    /// Whether this seed has a word on its recovery commitment that is later than the bar in `withheld`.
+    pub fn lifts_bar_in(&self, withheld: &Withheld) -> bool {
+        let is_later = |entry: &Entry| match withheld.size {
+            0 => entry.write.resumed_era() >= Some(withheld.era),
+            size => entry.seq > size,
+        };
+        let later = self.histories.first().into_iter().flatten().skip_while(|entry| !is_later(entry));
+        later.flat_map(|entry| words(&entry.write)).any(|word| matches!(word, Setting::Recovery(_)))
+    }
+
     pub fn lost(&self, seed: &Self) -> Lost {
         let seed = seed.histories.first().map_or(&[][..], Vec::as_slice);
         let held = seed.iter().map(|entry| &entry.write).filter(|write| is_repeated(write));
@@ -150,9 +161,14 @@ impl Revocations {
         }
         saved.sort_by_key(|entry| entry.time);
         lost.words = last_words(seed, &saved, &doubted);
-        if lost.words.iter().any(|(_, change)| change.recovery().is_some()) {
-            lost.handovers = handovers(&saved, self.committed());
-        }
+        let sets_closing = |write: &Write| write.body.action.changes().iter().any(Change::sets_closing);
+        let lacks_heirs = lost.words.iter().any(|(_, change)| change.recovery().is_some());
+        let lacks_closing = lost.words.iter().any(|(_, change)| change.sets_closing())
+            && seed.iter().any(|entry| sets_closing(&entry.write));
+        saved.retain(|Entry { write, .. }| {
+            (lacks_heirs && DecreeProof::is_rotation(write)) || (lacks_closing && sets_closing(write))
+        });
+        lost.handovers = handovers(&saved, self.committed());
         let needs_decision = |write: &&Write| {
             write.body.action.changes() == [Change::Close]
                 || (!is_repeated_whole(write) && !words(write).all(|setting| keeps_strangers_out(&setting)))
@@ -191,10 +207,10 @@ fn last_words(seed: &[Entry], saved: &[&Entry], doubted: &[&Write]) -> Vec<(Time
     lost.map(|(time, setting, _)| (time, Change::set([setting]))).chain(close).collect()
 }
 
-/// Those of the `saved` changes that name owners or a recovery commitment, with the changes that they wait for.
+/// The `saved` changes, with the changes that they wait for.
 fn handovers<'a>(saved: &[&'a Entry], committed: impl Iterator<Item = &'a Entry> + Clone) -> Vec<Entry> {
     let mut all = Vec::new();
-    for entry in saved.iter().filter(|entry| DecreeProof::is_rotation(&entry.write)) {
+    for entry in saved {
         let awaited = |Entry { seq, write, .. }: &&Entry| {
             let id = write.body.order.predecessor()?.id;
             let is_it = |other: &&Entry| {

@@ -182,6 +182,24 @@ fn a_lost_close_keeps_the_namespace_shut_until_its_owners_say_which() {
 }
 
 #[test]
+fn a_lost_extension_is_not_dropped_because_the_earlier_time_has_passed() {
+    let lot = History::created("lot").changed(Change::CloseAt(Some(Time(100))));
+    for later in [Change::CloseAt(None), Change::CloseAt(Some(NOW.plus_ms(1)))] {
+        let lost = lost_after(&lot, [later.clone()]);
+        assert_eq!(
+            (steps(&lot, 1, &lost), undecided(&lot, &lost)),
+            (vec![resume(1, false)], vec![later.clone()])
+        );
+        for word in [later, Change::Close] {
+            assert_eq!(
+                steps(&lot.clone().changed(word).changed(resume(1, false)), 1, &lost),
+                [resume(1, true)]
+            );
+        }
+    }
+}
+
+#[test]
 fn the_last_word_on_every_other_field_is_repeated() {
     let (lot, rate) = (History::created("lot"), Some(Rate { amount: 5, per_ms: 1000 }));
     let all = [

@@ -56,6 +56,15 @@ impl Tails {
         }
     }
 
+    /// Whether an earlier recovery has barred a recovery key.
+    pub fn has_bars(&self) -> bool {
+        self.withheld.values().any(|one| one.heirs.is_some())
+    }
+
+    pub fn lift_bars(&mut self, is_lifted: impl Fn(&Withheld) -> bool) {
+        self.withheld.values_mut().filter(|one| is_lifted(one)).for_each(|one| one.heirs = None);
+    }
+
     /// The changes that stopped replicas have left, and that no other note shows.
     pub fn changes(&self) -> impl Iterator<Item = Write> {
         let runs = self.withheld.values().flat_map(|one| &one.tail);
@@ -116,7 +125,9 @@ impl Tails {
         };
         let is_sound = |run: &Run| sound(run, ns).len() as u32 == run.count;
         let handovers = Vec::from_iter(handovers.into_iter().filter(is_sound));
+        let barred = self.withheld.values().filter(|one| one.heirs.is_some()).max_by_key(|one| one.era);
         let heirs = heirs(tail.iter().chain(&handovers))
+            .or_else(|| barred?.heirs.clone())
             .filter(|_| rule("recover.replaced_recovery_keys_are_barred"));
         let mut withheld = Withheld { ns, era, size, kept, heirs, ..Withheld::default() };
         // Nothing may come between a batch that was cut and the entry that says so.
