@@ -75,24 +75,30 @@ def test_a_retry_gets_its_first_number_whatever_has_happened_since(
     clients = [any_client(language=language) for language in ADAPTERS]
     (network.home / "keys/shipper.key").write_text(key.seed)
 
-    def check() -> None:
+    def check(floor: int) -> None:
         for line in lines:
-            told = [client.write(lot.ns, line.data, key, id=line.id) for client in clients]
-            told += network.cli("write", lot.ns, line.data.decode(), "--id", line.id, "--key", "shipper")
-            told += network.cli("fate", lot.ns, "--id", line.id, "--key", "shipper")
-            assert {(fate(one), one["id"]) for one in told} == {(line.seq, line.id)}
+            # Only the client that gathered a line can compare it without its entry.
+            is_shown = "+" not in line.id or (key == OWNER and line.seq >= floor)
+            unshown = "not_yet: forgotten" if key == OWNER else "not_yet: not_entitled"
+            for client in lot.client, *clients:
+                for data, expected in (line.data, line.seq), (b"other", "refused: conflict"):
+                    told = client.write(lot.ns, data, key, id=line.id)
+                    assert fate(told) == (expected if is_shown or client is lot.client else unshown)
+                    assert told["id"] == line.id
+            asked = network.cli("fate", lot.ns, "--id", line.id, "--key", "shipper")
+            if is_shown:
+                asked += network.cli("write", lot.ns, line.data.decode(), "--id", line.id, "--key", "shipper")
+            assert {(fate(one), one["id"]) for one in asked} == {(line.seq, line.id)}
 
-    check()
+    check(1)
     network.cli("ns", "trim", lot.ns, "--below", str(lines[1].seq))
-    check()
+    check(lines[1].seq)
     for line in lines[1:]:
         assert network.cli("fate", lot.ns, "--id", line.id, "--signer", key.public)[0]["seq"] == line.seq
-        if key == OWNER:
-            assert fate(lot.client.write(lot.ns, b"other", id=line.id)) == "refused: conflict"
     last = int(lot.client.call("close", lot.ns)["seq"])
     network.cli("ns", "trim", lot.ns, "--below", str(last))
     lot.client.call("revoke", lot.ns, keys=[ALICE.public])
-    check()
+    check(last)
 
 
 def test_a_write_in_doubt_keeps_its_id_and_lands_once(network: Network, connect: Connect, lot: Lot) -> None:

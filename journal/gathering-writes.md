@@ -66,7 +66,20 @@ A retry must learn, with proof, whether the batch or its first payload took the 
 
 The question is data whose hash is all zeros. No payload has that hash, so a leader of 0.6.0 calls it malformed and never puts it in a block, and no follower can judge it otherwise than its leader. It works for the IDs that 0.6.0 printed too.
 
-One difference from a single write remains. A retry that cannot read its own entry is told its number even if it was given other content.
+## Checking a retry's content
+
+The span gives a number, and says nothing of the payload. Answering `saved` from it alone was [wrong](bugs/other-payload-under-gathered-id-is-saved.md). These options were not timed either.
+
+| Option | Verdict |
+|---|---|
+| Derive the batch's nonce from its content | One line cannot be checked against 64 bits that 1,024 lines share |
+| Add the line's hash to its ID | A client of 0.6.0 takes that for a name, and saves the line twice |
+| Mix the line's hash into the printed nonce | A client of 0.6.0 finds that ID unused and calls a saved line `expired`. `fate` has no payload to undo it with |
+| Put a checksum in the case of the nonce's letters, which 0.6.0 ignores | It has only 16 bits, leaves the nonce 41, and breaks programs that group IDs by the text before the `+` |
+| Members file a digest of each line | It is the only complete cure. It changes what members store and copy, and has not been built |
+| **The client keeps its last 16 MiB of batches** | Chosen. It hashes and copies nothing, and covers all that a failed writer had open |
+
+One difference from a single write [remains](bugs/restarted-shipper-cannot-retry-gathered-line.md). Another process that cannot read the entry gets `not_yet`, as in 0.6.0, and must ask `fate`.
 
 ## Figures
 

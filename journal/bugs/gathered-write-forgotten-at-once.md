@@ -9,4 +9,4 @@ A batch's ID is taken by the batch or by its first payload alone, and a retry re
 
 It now reads what is left of the batch. Failing that it [asks the committee for the batch's span](../gathering-writes.md#a-retry-that-reads-nothing), which is certified and outlasts trims, closes and revocations. `fate` does the same. The test is `test_a_retry_gets_its_first_number_whatever_has_happened_since`.
 
-The question waits for network version 13, and is `not_yet: network_outdated` until then. A retry that cannot read its own entry gets no receipt file, and does not notice that it was given other content.
+The question waits for network version 13, and is `not_yet: network_outdated` until then. A retry that cannot read its own entry gets no receipt file. It is `saved` only [in the client that gathered it](other-payload-under-gathered-id-is-saved.md).

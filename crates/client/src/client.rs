@@ -3,6 +3,7 @@
 use crate::changes::Changes;
 use crate::dial::NodeUrl;
 use crate::driver::{Callback, Driver, Listener, Message, Status};
+use crate::gathered::Recent;
 use crate::options::{ConnectError, Options};
 use crate::reader::Reader;
 use crate::tally::Tally;
@@ -50,6 +51,7 @@ struct Shared {
     writers: Writers,
     /// Changes of policy, whose later entries the connection's task does not know of yet.
     changes: Mutex<Tally>,
+    recent: Mutex<Recent>,
 }
 
 /// A write that is under way.
@@ -101,7 +103,16 @@ impl Client {
         let (messages, status) = Driver::spawn(options);
         let (last_id, writers, changes) = Default::default();
         Ok(Self {
-            shared: Arc::new(Shared { messages, status, trust, tuning, last_id, writers, changes }),
+            shared: Arc::new(Shared {
+                messages,
+                status,
+                trust,
+                tuning,
+                last_id,
+                writers,
+                changes,
+                recent: Mutex::default(),
+            }),
             timeout,
             accept_era,
             lost_revocations: Arc::default(),
@@ -205,6 +216,10 @@ impl Client {
 
     pub(crate) fn writers(&self) -> &Writers {
         &self.shared.writers
+    }
+
+    pub(crate) fn recent(&self) -> MutexGuard<'_, Recent> {
+        self.shared.recent.lock().expect("no holder of this lock panics")
     }
 
     pub(crate) fn open_changes(&self) -> MutexGuard<'_, Tally> {

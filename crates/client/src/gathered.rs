@@ -2,17 +2,52 @@
 //!
 //! The batch's ID is saved by the batch, by its first payload alone, or not at all. The entry shows which, and so does
 //! the committee for a key that cannot read it. If the batch can no longer land, each later payload has an ID of its own.
+//!
+//! The committee does not know a batch's single payloads. So a retry is `saved` only once it has been compared with
+//! the entry, or with this client's own copy of the batch.
 
 use crate::client::Client;
-use keelway_format::{Action, Entry, NotYet, NsId, Refusal, SecretKey, Seq, WriteId};
+use keelway_format::{Action, Entry, NotYet, NsId, Refusal, SecretKey, Seq, Write, WriteId};
 use keelway_protocol::{Access, Command, Doubt, Draft, GatheredId, Outcome, Read, ReadError, Start, Written};
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
+
+/// A client keeps this much of what its writers have gathered, which is as much as one of them can have open.
+const RECENT_BYTES: usize = 16 << 20;
+/// About what a batch takes beside its payloads.
+const OVERHEAD_BYTES: usize = 1024;
+
+/// The batches that a client's writers have gathered last, with their sizes.
+#[derive(Debug, Default)]
+pub(crate) struct Recent {
+    batches: VecDeque<(Write, usize)>,
+    bytes: usize,
+}
+
+impl Recent {
+    pub fn add(&mut self, batch: Write) {
+        let bytes = OVERHEAD_BYTES + batch.body.action.payloads().map(|one| one.len() + 4).sum::<usize>();
+        self.bytes += bytes;
+        self.batches.push_back((batch, bytes));
+        while self.bytes > RECENT_BYTES
+            && let Some((_, bytes)) = self.batches.pop_front()
+        {
+            self.bytes -= bytes;
+        }
+    }
+
+    /// Whether the write that was gathered under `id` had this draft's payload, if its batch is here.
+    fn is_same(&self, draft: &Draft, id: GatheredId) -> Option<bool> {
+        let is_it = |batch: &Write| batch.body.id == id.batch && batch.body.ns == draft.ns;
+        let (batch, _) = self.batches.iter().rfind(|(batch, _)| is_it(batch))?;
+        Some(draft.action.payloads().eq(batch.body.action.payloads().nth(id.place as usize)))
+    }
+}
 
 /// A saved write, as far as one key can find out.
 struct Found {
     last: Seq,
-    /// The first of its entries that is kept, if the key may read that.
-    entry: Option<Entry>,
+    /// The first of its entries that is kept, or else why the key cannot read one.
+    entry: Result<Entry, NotYet>,
 }
 
 impl Client {
@@ -43,7 +78,7 @@ impl Client {
         let is_it = |entry: &Entry| entry.write.body.id == id && *entry.span().start() == first;
         let unread = match looked {
             Ok((_, Some(entry))) if is_it(&entry) => {
-                return Ok(Found { last: *entry.span().end(), entry: Some(entry) });
+                return Ok(Found { last: *entry.span().end(), entry: Ok(entry) });
             }
             Ok((_, Some(entry))) if entry.seq > first => NotYet::Forgotten,
             Err(ReadError::Trimmed { .. } | ReadError::Deleted { .. }) => NotYet::Forgotten,
@@ -55,11 +90,11 @@ impl Client {
         let question = Draft::shared(ns, author, Action::SPAN_QUESTION).id(id.to_string()).question();
         match self.send(question).await.outcome {
             Outcome::Saved(at) | Outcome::Refused(Refusal::Conflict { at }) => {
-                Ok(Found { last: at.max(first), entry: None })
+                Ok(Found { last: at.max(first), entry: Err(unread) })
             }
             // A deletion takes the IDs with it.
             Outcome::Refused(Refusal::Deleted { .. }) => Err(Outcome::NotYet(NotYet::Forgotten)),
-            Outcome::Refused(_) => Ok(Found { last: first, entry: None }),
+            Outcome::Refused(_) => Ok(Found { last: first, entry: Err(unread) }),
             other => Err(other),
         }
     }
@@ -108,13 +143,17 @@ impl Client {
         if last == at && id.place > 0 {
             return self.send(draft.id(id.alone().to_string())).await;
         }
-        let kept = entry.as_ref().and_then(|entry| {
+        let kept = entry.as_ref().ok().and_then(|entry| {
             entry.write.body.action.payloads().nth(seq.checked_sub(entry.seq)?.try_into().ok()?)
         });
-        if last == at || last < seq || kept.is_some_and(|kept| !draft.action.payloads().eq([kept])) {
+        let is_same = kept.map(|kept| draft.action.payloads().eq([kept]));
+        let is_same = is_same.or_else(|| self.recent().is_same(&draft, id));
+        if last == at || last < seq || is_same == Some(false) {
             return told(id, Outcome::Refused(Refusal::Conflict { at }));
+        } else if is_same.is_none() {
+            return told(id, Outcome::NotYet(entry.err().unwrap_or(NotYet::Forgotten)));
         }
-        match entry.filter(|entry| entry.seq == at) {
+        match entry.ok().filter(|entry| entry.seq == at) {
             // The same bytes get a receipt.
             Some(Entry { write, .. }) => {
                 let written = self.submit(write).await;

@@ -7,7 +7,7 @@ use crate::window::Window;
 use bytes::Bytes;
 use futures::future::{FutureExt, OptionFuture, join_all};
 use keelway_format::{Action, NsId, SecretKey};
-use keelway_protocol::{Command, Id, Outcome, Written};
+use keelway_protocol::{Command, GatheredId, Id, Outcome, Written};
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -164,6 +164,9 @@ impl Shared {
                     shared.state().fail(number, outcome);
                 }
                 let is_gathered = written.gathered.is_some();
+                if let (Some(GatheredId { place: 0, .. }), Some(batch)) = (written.gathered, &written.write) {
+                    shared.client.recent().add(batch.clone());
+                }
                 done(written);
                 let mut state = shared.state();
                 state.window.gathers = is_gathered;

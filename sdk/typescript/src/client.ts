@@ -16,10 +16,10 @@ import { parseKey } from "./format/printed.js";
 import { changeFor, grantOf, isGrant, thaws, type Settings, withdrawalOf } from "./format/settings.js";
 import { type Action, type Change, FirstPolicy, type Invitation } from "./format/types.js";
 import { LIMITS, type NodeInfo, type Role, ROLES } from "./format/types.js";
-import { checkId, namespaceId, type Reading, type Signer, split } from "./format/write.js";
+import { checkId, namespaceId, payloadOf, type Reading, type Signer, split } from "./format/write.js";
 import type { Span } from "./feed.js";
 import { DeadLetters } from "./group/letters.js";
-import { type Calls, type GatheredId, parseGathered, retryGathered, submitOwn } from "./gathered.js";
+import { type Calls, type GatheredId, parseGathered, Recent, retryGathered, submitOwn } from "./gathered.js";
 import { Gatherer } from "./gathering.js";
 import { GroupLog } from "./group/log.js";
 import { begin, type Lag, lagOf, seek } from "./group/places.js";
@@ -149,6 +149,7 @@ export class Client {
   recovered: Recovered[] = [];
   private readonly session: Session;
   private readonly calls = new CallOrder();
+  private readonly recent = new Recent();
 
   private constructor(
     private readonly options: Options,
@@ -294,9 +295,16 @@ export class Client {
     return gathered ? this.retry(ns, action, gathered, options) : this.send(ns, action, options);
   }
 
-  private retry(ns: string, action: Action, gathered: GatheredId, options: WriteOptions): Promise<Written> {
+  private retry(
+    ns: string,
+    action: Action,
+    gathered: GatheredId,
+    options: WriteOptions,
+    own = this.recent.payload(this.id(ns), gathered),
+  ): Promise<Written> {
     const { key, timeoutMs } = options;
     const calls: Calls = {
+      own,
       send: (action, id) => this.send(ns, action, { ...options, id }),
       ask: (action, id, expectSeq) => this.question(this.id(ns), action, { key, id, timeoutMs }, expectSeq),
       submit: (write) => this.session.writes.submitPart(write, this.timeout(options)),
@@ -374,7 +382,9 @@ export class Client {
         const draft = { ...this.terms(target, { key, id, lifetimeMs }), action, isGathered };
         return writes.draft(target, draft, this.timeout({ timeoutMs }), lane);
       },
-      retry: (action, id) => this.retry(target, action, id, { key, lifetimeMs, timeoutMs }),
+      remember: (id, batch) => this.recent.add(target, id, batch),
+      retry: (action, id) =>
+        this.retry(target, action, id, { key, lifetimeMs, timeoutMs }, payloadOf(action)),
       submit: (write, lane) => writes.submit(write, this.timeout({ timeoutMs }), { lane }),
       // An outbox must hold each write from its call to its outcome, and a batch has one signer.
       ask:

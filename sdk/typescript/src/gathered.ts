@@ -3,6 +3,9 @@
  *
  * The batch's ID is saved by the batch, by its first payload alone, or not at all. The entry shows which, and so does
  * the committee for a key that cannot read it. If the batch can no longer land, each later payload has an ID of its own.
+ *
+ * The committee does not know a batch's single payloads. So a retry is `saved` only once it has been compared with
+ * the entry, or with this client's own copy of the batch.
  */
 
 import { batchIn, dataOf, payloadsOf, SPAN_QUESTION } from "./format/batch.js";
@@ -41,7 +44,37 @@ export function partOf(batch: Extract<Written, { outcome: "saved" }>, place: num
   return era === undefined ? own : { ...own, era };
 }
 
+/** A client keeps this much of what its writers have gathered, which is as much as one of them can have open. */
+const RECENT_BYTES = 16 << 20;
+/** About what a batch takes beside its payloads. */
+const OVERHEAD_BYTES = 1024;
+
+const sizeOf = (action: Action) => OVERHEAD_BYTES + batchIn(action)!.payloads.length;
+
+/** The batches that a client's writers have gathered last. */
+export class Recent {
+  private readonly batches = new Map<string, Action>();
+  private bytes = 0;
+
+  add(ns: string, id: string, batch: Action): void {
+    this.batches.set(ns + id, batch);
+    this.bytes += sizeOf(batch);
+    if (this.bytes <= RECENT_BYTES) return;
+    for (const [key, oldest] of this.batches) {
+      this.batches.delete(key);
+      if ((this.bytes -= sizeOf(oldest)) <= RECENT_BYTES) return;
+    }
+  }
+
+  payload(ns: string, { batch, place }: GatheredId): Uint8Array | undefined {
+    const action = this.batches.get(ns + batch);
+    return action && payloadsOf(batchIn(action)!)[place];
+  }
+}
+
 export interface Calls {
+  /** The payload that was gathered under the ID, if this client has it. */
+  own: Uint8Array | undefined;
   send(action: Action, id: string): Promise<Written>;
   /** The same past the outbox, for a write that expects this number. */
   ask(action: Action, id: string, expectSeq: number): Promise<Written>;
@@ -55,6 +88,7 @@ export interface Calls {
 interface Found {
   last: number;
   entry?: Entry;
+  mayNotRead?: boolean;
 }
 
 const LATE = { outcome: "unknown", reason: "timeout" } as const;
@@ -73,6 +107,7 @@ async function findWrite(calls: Calls, id: string, first: number): Promise<Found
   } else if (entry?.id.split("+")[0] === id && entry.seq - entry.before === first) {
     return { last: entry.seq + entry.after, entry };
   } else if (!entry || entry.seq === first) return LATE;
+  const mayNotRead = entry instanceof ReadError && entry.code === "not_reader";
   const answer = await calls.ask(SPAN_QUESTION, id, NO_ENTRY);
   if (answer.outcome === "saved") return { last: first };
   if (answer.outcome !== "refused") return answer;
@@ -80,7 +115,7 @@ async function findWrite(calls: Calls, id: string, first: number): Promise<Found
   if (!answer.receipt) return { outcome: "not_yet", reason: "network_outdated" };
   // A deletion takes the IDs with it.
   if (answer.reason === "deleted") return { outcome: "not_yet", reason: "forgotten" };
-  return { last: answer.reason === "conflict" ? Math.max(answer.at, first) : first };
+  return { last: answer.reason === "conflict" ? Math.max(answer.at, first) : first, mayNotRead };
 }
 
 /** Every answer has the ID that was given, unless the write has gone under one of its own. */
@@ -104,12 +139,13 @@ export async function retryGathered(calls: Calls, action: Action, id: GatheredId
   if ("outcome" in found) return told(found);
   // A recovery may have given that number again.
   if (calls.era() !== era) return told(LATE);
-  const [{ last, entry }, seq] = [found, at + place];
+  const [{ last, entry, mayNotRead }, seq] = [found, at + place];
   if (last === at && place > 0) return calls.send(action, alone(id));
   const saved = entry && batchIn(entry.write.action);
-  const [kept, ours] = [saved && payloadsOf(saved)[place - saved.index], payloadOf(action)!];
+  const [kept, ours] = [(saved && payloadsOf(saved)[place - saved.index]) ?? calls.own, payloadOf(action)!];
   if (last === at || last < seq || (kept && !equalBytes(kept, ours)))
     return told({ outcome: "refused", reason: "conflict", at });
+  if (!kept) return told({ outcome: "not_yet", reason: mayNotRead ? "not_entitled" : "forgotten" });
   if (!entry || entry.seq > at) return told({ outcome: "saved", seq, ...(era > 0 && { era }) });
   // The same bytes get a receipt.
   const written = await calls.submit(encode(Write, entry.write));

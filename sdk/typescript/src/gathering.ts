@@ -39,6 +39,8 @@ const ONLY_FOR_BATCHES = [
 export interface Outlet {
   draft(action: Action, id: string | undefined, lane: Lane, isGathered?: boolean): Promise<Written>;
   submit(write: Uint8Array, lane: Lane): Promise<Written>;
+  /** Takes note of a gathered batch that has its outcome. */
+  remember(id: string, batch: Action): void;
   /** Writes a gathered payload again under its ID. */
   retry(action: Action, id: GatheredId): Promise<Written>;
   /** Sends empty data that expects this number. It is absent if the writer may not gather. */
@@ -169,6 +171,7 @@ export class Gatherer {
   private tell({ action, callers }: Parcel, written: Written, first = written): void {
     this.hasFailed ||= written.outcome !== "saved";
     if (callers.length === 1) return callers[0]!(written);
+    if (written.id !== undefined) this.outlet.remember(written.id, action);
     if (written.outcome === "saved") return callers.forEach((resolve, at) => resolve(partOf(written, at)));
     const behind = { ...successorsOutcome(first, false), write: written.write };
     const payloads = payloadsOf(batchIn(action)!);
