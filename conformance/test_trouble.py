@@ -82,7 +82,8 @@ def test_bad_entries_become_dead_letters_in_order(network: Network, connect: Con
     assert len(work(client, house, dead_letter=dead, **own)["notices"]) == (3 if own else 0)
     if not own:
         network.cli("pipe", "--app", house, "--group", "g", "--seek", f"{one}:0")
-        command = "! grep -q 'bad\\|YmFk'"
+        # A namespace's ID may spell "bad" too.
+        command = """! grep -qE '"data":"bad|"data_b64":"YmFk'"""
         network.cli("pipe", "--app", house, "--group", "g", "--dead-letter", dead, "--exec", command)
     assert letters(network, dead) == written
 
@@ -102,6 +103,24 @@ def test_a_replayed_entry_gets_a_new_letter_once_its_last_is_trimmed(
         [letter] = [one for one in client.read(dead, ALICE, start="last") if isinstance(one, dict)]
         assert json.loads(bytes.fromhex(letter["data"]))["seq"] == 2
         client.call("at", dead, ALICE, what="trim", keys=[], point=letter["seq"] + 1, era=None)
+
+
+def test_letters_that_take_several_tries_are_written_once_by_a_key_that_cannot_read(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    [lot], house = create_lots(network, 1), client.create("house")
+    dead = client.send(op="create", seed=ALICE.seed, name="dead")["ns"]
+    client.call("grant", dead, ALICE, keys=[OWNER.public], roles=["writer"])
+    client.call("set", dead, ALICE, settings={"max_payload": 1000})
+    network.cli("ns", "set", lot, "--batches")
+    client.call("batch", lot, data=[b"bad", b"bad", b"bad" * 1000])
+    for _ in range(2):
+        assert work(client, house, dead_letter=dead, tries=1)["held"] == [f"{lot}:3"]
+    client.call("set", dead, ALICE, settings={"max_payload": 9000})
+    assert work(client, house, dead_letter=dead, tries=1)["held"] == []
+    log = [one for one in client.read(dead, ALICE) if isinstance(one, dict) and one["kind"] == "data"]
+    assert [json.loads(bytes.fromhex(one["data"]))["seq"] for one in log] == [3, 4, 5]
 
 
 @pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "kept"])

@@ -59,17 +59,26 @@ impl DeadLetters {
     }
 
     /// Records a piece's entries or its notice, in order. Each letter is named for what it records, so that a worker
-    /// which takes over adds no second one. The `note` moves to the last.
+    /// which takes over adds no second one. Once all are there, the `noted` letter is the last.
+    ///
+    /// A key that may not read cannot see whether an earlier letter is trimmed. Its names therefore hold the note, so
+    /// they stay the same until the group has gone past the piece, and are new if it comes back.
     pub async fn record(
         &self,
         client: &Client,
-        note: &mut Option<Cursor>,
+        noted: &mut Option<Cursor>,
         piece: &Piece,
         error: &str,
     ) -> Result<(), String> {
         if piece.ns() == self.ns {
             return Err("the group reads its own dead letters".into());
         }
+        let mut note = *noted;
+        let since = match client.look(&self.read(), Start::At(1)).await {
+            Err(ReadError::NotReader) => Some(note.map_or((0, 0), |note| (note.seq, note.era))),
+            Err(error @ (ReadError::Timeout(_) | ReadError::Stopped)) => return Err(error.to_string()),
+            _ => None,
+        };
         let notice = piece.notice.iter().map(|notice: &Notice| json!(notice));
         for mut letter in Vec::from_iter(piece.entries.iter().flat_map(letters_of).chain(notice)) {
             let era = piece.after.era_of(letter["seq"].as_u64().unwrap_or_default());
@@ -80,29 +89,39 @@ impl DeadLetters {
             if era > 0 {
                 letter["era"] = json!(era);
             }
-            let (era, seq) = self.keep(client, &id, letter.to_string()).await?;
+            let (era, seq) = self.keep(client, &id, since, letter.to_string()).await?;
             // The answer has told the client of any recovery, which the new note must not hide.
-            self.check(client, note, piece.before).await.map_err(|why| why.to_string())?;
+            self.check(client, &mut note, piece.before).await.map_err(|why| why.to_string())?;
             let (era, seq) = note.map_or((era, seq), |note| (era, seq).max((note.era, note.seq)));
-            *note = Some(Cursor { era, ..Cursor::mark(notes::letter_id(self.ns, piece.ns()), seq) });
+            note = Some(Cursor { era, ..Cursor::mark(notes::letter_id(self.ns, piece.ns()), seq) });
         }
+        *noted = note;
         Ok(())
     }
 
     /// Sees to it that the namespace has a letter of this name. A name stays taken once its letter is trimmed, so the next
-    /// letter is named after that one. A key that may not read takes every earlier letter for trimmed.
-    async fn keep(&self, client: &Client, name: &str, letter: String) -> Result<(Era, Seq), String> {
+    /// letter is named after that one. A key that may not read gives the note's number and era as `since`.
+    async fn keep(
+        &self,
+        client: &Client,
+        name: &str,
+        since: Option<(Seq, Era)>,
+        letter: String,
+    ) -> Result<(Era, Seq), String> {
         let draft = Draft::shared(self.ns, self.key.clone(), Action::data(letter));
-        let mut id = name.to_owned();
+        let mut id = since.map_or(name.to_owned(), |(seq, era)| format!("{name} since {seq}@{era}"));
         loop {
             let asked = client.send(draft.clone().id(&id).question()).await;
             if let Outcome::Refused(Refusal::SeqPassed { .. }) = asked.outcome {
                 return number_in(&client.send(draft.id(id)).await);
             }
             let (era, at) = number_in(&asked)?;
+            if since.is_some() {
+                return Ok((era, at));
+            }
             match client.look(&self.read(), Start::At(at)).await {
                 Ok(_) => return Ok((era, at)),
-                Err(ReadError::Trimmed { .. } | ReadError::NotReader) => id = format!("{name} after {at}"),
+                Err(ReadError::Trimmed { .. }) => id = format!("{name} after {at}"),
                 Err(error) => return Err(error.to_string()),
             }
         }

@@ -110,37 +110,60 @@ export class DeadLetters {
 
   /**
    * Records a piece's entries or its notice, in order. Each letter is named for what it records, so that a worker which
-   * takes over adds no second one. The note moves to the last.
+   * takes over adds no second one. Once all are there, the note moves to the last.
+   *
+   * A key that may not read cannot see whether an earlier letter is trimmed. Its names therefore hold the note, so they
+   * stay the same until the group has gone past the piece, and are new if it comes back.
    */
-  async record(noted: Noted, { ns, entries, notice, before, after }: Piece, error: string): Promise<void> {
+  async record(keeper: Noted, { ns, entries, notice, before, after }: Piece, error: string): Promise<void> {
     const { group } = this;
     if (ns === this.ns) throw new Error("the group reads its own dead letters");
+    const noted = { letter: keeper.letter };
+    const since = (await this.mayRead())
+      ? undefined
+      : `${noted.letter?.[1].seq ?? 0}@${noted.letter?.[1].era ?? 0}`;
     for (const letter of [...entries.flatMap(lettersOf), ...(notice ? [notice] : [])]) {
       const era = upTo(after.lineage ?? [], letter.seq).at(-1)?.era ?? after.era ?? 0;
       const id = `${group} ${ns} ${letter.kind} ${letter.seq}@${era} ${"part" in letter ? letter.part : 0}`;
-      const seq = await this.keep(id, JSON.stringify({ ...letter, group, error, era: era || undefined }));
+      const seq = await this.keep(
+        id,
+        since,
+        JSON.stringify({ ...letter, group, error, era: era || undefined }),
+      );
       const present = this.client.knownEra(this.ns);
       // The answer has told the client of any recovery, which the new note must not hide.
       await this.checkNote(noted, ns, before);
       noted.letter = [letterId(this.ns, ns), markAt(Math.max(seq, noted.letter?.[1].seq ?? 0), present)];
     }
+    keeper.letter = noted.letter;
+  }
+
+  private async mayRead(): Promise<boolean> {
+    try {
+      await this.look({ from: 1, to: 1 });
+      return true;
+    } catch (error) {
+      if (!(error instanceof ReadError) || ["timeout", "stopped"].includes(error.code)) throw error;
+      return error.code !== "not_reader";
+    }
   }
 
   /**
    * Sees to it that the namespace has a letter of this name, and gives its number. A name stays taken once its letter is
-   * trimmed, so the next letter is named after that one. A key that may not read takes every earlier letter for trimmed.
+   * trimmed, so the next letter is named after that one. A key that may not read gives the note as `since`.
    */
-  private async keep(name: string, text: string): Promise<number> {
+  private async keep(name: string, since: string | undefined, text: string): Promise<number> {
     const { client, ns, key } = this;
-    for (let id = name; ;) {
+    for (let id = since ? `${name} since ${since}` : name; ;) {
       const asked = await client.write(ns, text, { key, id, expectSeq: NO_ENTRY });
       if (isUnused(asked)) return numberIn(await client.write(ns, text, { key, id }));
       const at = numberIn(asked);
+      if (since) return at;
       try {
         await this.look({ from: at, to: at });
         return at;
       } catch (error) {
-        if (!isError(error, "trimmed", "not_reader")) throw error;
+        if (!isError(error, "trimmed")) throw error;
       }
       id = `${name} after ${at}`;
     }
