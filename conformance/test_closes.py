@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from rig import Connect, Json, Network
+from rig import Client, Connect, Json, Network
 from test_apps import create_lots
 from test_trouble import take, work
 
@@ -62,6 +62,26 @@ def test_a_close_is_told_though_the_last_data_has_aged_out(network: Network, con
     assert client.call("join", house, group="later", lease_ms=10_000, **options) == {}
     while not [one for one in take(client, 1)["notices"] if one["kind"] == "closed"]:
         pass
+
+
+def test_the_first_run_after_a_recovery_tells_a_close_again(network: Network, connect: Connect) -> None:
+    client = connect()
+    [lot], house = create_lots(network, 1), client.create("house")
+    client.call("close", lot)
+    stored: dict[str, str] = {}
+
+    def told(worker: Client) -> list[str]:
+        taken = work(worker, house, closes=True, places=[*stored.values()])
+        stored.update({cursor[:64]: cursor for cursor in taken["cursors"]})
+        return [notice["ns"] for notice in taken["notices"]]
+
+    assert told(client) == [lot]
+    group = network.cli("pipe", "--app", house, "--group", "g", "--lag")[0]["group"]
+    network.recover(network.back_up(lot, house, group))
+    for ns in house, lot, group:
+        network.cli("ns", "resume", ns)
+    client = connect()
+    assert [told(client), told(client)] == [[lot], []]
 
 
 def test_a_limit_on_size_hides_no_close(network: Network, connect: Connect) -> None:

@@ -362,10 +362,10 @@ impl AppReader {
         part.is_listed = self.catalog.lists(place.ns);
         let letters = self.shared.rules.dead_letters.as_ref();
         part.letter = letters.and_then(|letters| self.places.get(notes::letter_id(letters.ns, place.ns)));
-        let is_told =
-            || self.places.get(notes::closed_id(place.ns)).is_some_and(|note| notes::is_told(&note, &place));
-        if self.shared.rules.closes.is_some() && !is_told() {
-            part.close = Close::unknown();
+        if self.shared.rules.closes.is_some() {
+            let told =
+                self.places.get(notes::closed_id(place.ns)).filter(|note| notes::is_told(note, &place));
+            part.close = told.map_or_else(Close::unknown, |note| Close::Told(note.era));
         }
         part
     }

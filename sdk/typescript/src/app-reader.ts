@@ -93,6 +93,8 @@ interface Part extends Noted {
   tries?: number | undefined;
   /** It is absent unless a close is yet to be told. */
   close?: Close | undefined;
+  /** The era in which its close has been told. It is told again in a later one. */
+  toldIn?: number | undefined;
   lastData?: Stamp | undefined;
   closeTimer?: ReturnType<typeof setTimeout>;
 }
@@ -337,7 +339,9 @@ export class AppReader implements AsyncIterable<AppBatch> {
           [part.leeway, part.tries] = [undefined, undefined];
           if (part.close) part.lastData = stampIn(batch.entries, batch.page.era) ?? part.lastData;
           if (part.close?.kind === "found") this.awaitClose(ns, part);
-          else if (part.close && batch.entries.some(bearsOnClose))
+          else if (
+            part.close ? batch.entries.some(bearsOnClose) : (part.toldIn ?? Infinity) < (feed.place.era ?? 0)
+          )
             this.awaitClose(ns, Object.assign(part, { close: { kind: "open", dueAt: 0 } }));
           this.rota.wake(feed);
         } else if (feed.isDone) this.ended(ns, part);
@@ -390,8 +394,11 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const place = this.places.get(ns)!;
     const part: Part = { failures: 0, leeway: place.root ? undefined : this.leeways.get(ns) };
     part.letter = this.plan.rules?.deadLetters?.noteIn(this.places, ns);
-    if (this.closesSince !== undefined && !isTold(this.places.get(closedId(ns)), place))
-      part.close = { kind: "open", dueAt: 0 };
+    if (this.closesSince !== undefined) {
+      const note = this.places.get(closedId(ns));
+      if (isTold(note, place)) part.toldIn = note!.era ?? 0;
+      else part.close = { kind: "open", dueAt: 0 };
+    }
     this.drop(ns);
     this.leeways.delete(ns);
     this.parts.set(ns, part);
@@ -445,7 +452,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     if (!this.running.has(part)) return;
     const goOn = (next: Piece) => {
       this.makeReady(next);
-      if (next.tellsClose) part.close = undefined;
+      if (next.tellsClose) [part.close, part.toldIn] = [undefined, next.after.era ?? 0];
       if (next.after.isMark) this.stop(part);
       else if (part.feed) this.hasBegun(ns, part);
       else void this.start(ns, part);
@@ -473,12 +480,12 @@ export class AppReader implements AsyncIterable<AppBatch> {
     const [{ close }, place] = [part, this.placeOf(ns)];
     clearTimeout(part.closeTimer);
     if (close?.kind === "older") {
-      part.close = undefined;
+      [part.close, part.toldIn] = [undefined, place.era ?? 0];
       // With the number 0, the note holds at every place of that era.
       const note = markAt(0, place.era);
       this.makeReady({ ns: closedId(ns), entries: [], before: note, after: note });
     } else if (close?.kind === "found" && close.last <= place.seq) {
-      part.close = undefined;
+      [part.close, part.toldIn] = [undefined, place.era ?? 0];
       const notice = { kind: "closed", ns, seq: place.seq, time: close.time } as const;
       this.makeReady({ ns, entries: [], notice, before: place, after: place, tellsClose: true });
     } else if (close?.kind === "open" && close.dueAt < Infinity && this.plan.follow) {

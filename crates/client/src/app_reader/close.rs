@@ -5,7 +5,7 @@
 //! one survey to the next, since that entry may age out before the close.
 
 use crate::{client::Client, closing::Stamp};
-use keelway_format::{Action, Change, Entry, Seq, Time};
+use keelway_format::{Action, Change, Entry, Era, Seq, Time};
 use keelway_protocol::{Batch, Read, ReadError};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -17,14 +17,18 @@ const RETRY_MS: u64 = 1000;
 
 #[derive(Clone, Copy)]
 pub(super) enum Close {
-    /// It is not asked for, or has been told.
-    Done,
+    Unwanted,
+    /// It has been told in this era, and is told again in a later one.
+    Told(Era),
     /// The next survey is due then, or else not before a change of policy.
     Open(Option<Instant>, Option<Stamp>),
     /// It is older than the group, which must note that: a trim may take what shows it.
     Older,
     /// It is told once the consumer has had entry `last`.
-    Found { last: Seq, time: Option<Time> },
+    Found {
+        last: Seq,
+        time: Option<Time>,
+    },
 }
 
 impl Close {

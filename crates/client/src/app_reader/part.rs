@@ -167,7 +167,7 @@ impl Part {
             is_listed: true,
             has_left: false,
             polls: false,
-            close: Close::Done,
+            close: Close::Unwanted,
             letter: None,
             hold: None,
             tries: 0,
@@ -208,7 +208,9 @@ impl Part {
             (self.place, self.leeway) = (piece.after, Leeway::Older(0));
             self.is_over |= piece.after.is_mark();
             if piece.tells_close {
-                self.close = Close::Done;
+                self.close = Close::Told(self.place.era);
+            } else if matches!(self.close, Close::Told(era) if era < self.place.era) {
+                self.close = Close::unknown();
             }
         }
         self.is_behind = self.has_backlog();
@@ -343,7 +345,7 @@ impl Part {
             }
             if let Close::Older = self.close {
                 let note = notes::closed_earlier(self.place);
-                self.close = Close::Done;
+                self.close = Close::Told(note.era);
                 return Ok(Some(Piece::between(note, note).into()));
             } else if let Close::Found { last, time } = self.close
                 && last <= self.place.seq
@@ -410,7 +412,7 @@ impl Part {
         if !(ends
             && root.is_some()
             && era >= self.resumed.era
-            && matches!(self.close, Close::Done | Close::Open(None, _)))
+            && matches!(self.close, Close::Unwanted | Close::Told(_) | Close::Open(None, _)))
         {
             return Ok(false);
         }
