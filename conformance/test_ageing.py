@@ -287,6 +287,38 @@ def test_a_saved_place_keeps_a_time_that_has_not_come(
         assert batches(client)["entries"] == [f"{lot}:{entry['seq']}" for entry in later]
 
 
+def test_a_place_that_waits_for_a_time_outlasts_trims_of_older_entries_alone(
+    network: Network, connect: Connect
+) -> None:
+    client, [lot] = connect(), create_lots(network, 1)
+
+    def run(**start: Any) -> str:
+        client.call("open", lot, **start)
+        return str(client.take(lot)["cursor"])
+
+    def write_and_trim(count: int) -> int:
+        for _ in range(count):
+            client.write(lot, b"bid")
+        last = network.cli("read", lot)[-1]["seq"]
+        network.cli("ns", "trim", lot, "--below", str(last))
+        return int(last)
+
+    far = run(since=round(time.time() * 1000) + 10**7)
+    last = write_and_trim(3)
+    place, _, _ = run(resume=far).rpartition(":from-")
+    assert place == f"{lot}:{last + 1}"
+
+    # The time has come, and the floor has passed the place. Only an older kept entry shows that none is lost.
+    write_and_trim(3)
+    kept = network.cli("read", lot)
+    while not (later := [one for one in network.cli("read", lot) if one["time"] > kept[0]["time"]]):
+        client.write(lot, b"bid")
+    got = client.read(lot, resume=f"{place}:from-{later[0]['time']:016x}")
+    assert isinstance(got, list), got
+    assert numbers(got) == numbers(later)
+    assert client.read(lot, resume=f"{place}:from-{kept[0]['time']:016x}") == "trimmed"
+
+
 def test_an_event_stream_names_no_place_before_its_time(network: Network) -> None:
     [lot] = create_lots(network, 1)
     network.cli("ns", "set", lot, "--public")

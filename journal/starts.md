@@ -18,7 +18,7 @@ A read starts at a number, a cursor, `earliest`, `last`, `last-data`, `next` or 
 | Keep the time only if it lies ahead of the head | `--from "$(date -Is)"` on a fast clock skips entries again |
 | **A cursor replaces the time, and keeps its own until an entry has reached it** | Chosen. `Read::settled` and `Feed`'s constructor are the two places, and every read passes through one |
 
-Such a cursor has a stand-in for its root: 24 bytes of `fd`, and the time. So its text has the usual form. An event stream names no place until then, since a browser comes back with the same `from`.
+Such a cursor has a stand-in for its root, with the time. Its text was at first that of a root, [which misled older readers](bugs/waiting-cursor-misleads-other-readers.md), and is now `from-TIME`. Each resume [moves it past the older entries](bugs/waiting-cursor-ages-out.md). An event stream names no place until then, since a browser comes back with the same `from`.
 
 A reader of an app goes on from places of its own in its first run, so it applies that run's time itself, and keeps one that has yet to come as a note. A lot that it could not read then gets a note of the time, as one that was down does for `next`.
 

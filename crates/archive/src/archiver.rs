@@ -5,6 +5,7 @@ use crate::{Error, Part, Store, store::Starts, walk::Walk};
 use bytes::Bytes;
 use keelway_client::format::{Era, Page, Seq};
 use keelway_client::{Access, Client, Cursor, Export, ExportError, Read, ReadError, Reader, Start};
+use keelway_log::Log;
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -135,6 +136,9 @@ impl Archiver {
         let mut first = starts.of(era);
         let mut parts = self.store.parts_from(era, first.map_or(0, |_| floor - 1)).await?;
         let mut reader = None;
+        if parts.is_empty() && starts.earliest().is_none() && floor > 1 {
+            self.check_may_begin().await?;
+        }
         if parts.is_empty() && first.is_none() {
             let live = reader.insert(self.client.read(self.read().start(Start::Earliest)).await?);
             let start = live.cursor();
@@ -156,14 +160,41 @@ impl Archiver {
                 self.store.put_start(era, first).await?;
             }
         }
-        for hole in holes(&parts, floor.max(first.unwrap_or(floor))) {
-            parts.extend(self.fill(hole, era, floor, &report).await?);
+        let (first_owed, has_start) = (first.unwrap_or(floor), first.is_some());
+        let fillable = holes(&parts, floor.max(first_owed));
+        for hole in &fillable {
+            parts.extend(self.fill(hole.clone(), era, floor, &report).await?);
+        }
+        if let Some(filled) = fillable.first() {
+            // A hole that lies wholly below the floor is of parts that may have been moved away.
+            let left = holes(&self.store.parts_from(era, 0).await?, first_owed);
+            if let Some(hole) = left.iter().find(|hole| hole.end() + 1 >= *filled.start()) {
+                return Err(Error::Overtaken { first: *hole.start(), last: *hole.end() });
+            }
         }
         parts.sort_unstable();
         // No era gives a number twice, so the last part need not be fetched. It may be in cold storage.
         let cursor = Cursor::bare(self.store.ns, parts.last().map_or(floor - 1, |part| part.last), era);
         parts.retain(|part| part.last >= floor);
-        Ok(Opening { cursor, reader, trims: Trims { era, floor, parts }, has_start: first.is_some() })
+        Ok(Opening { cursor, reader, trims: Trims { era, floor, parts }, has_start })
+    }
+
+    /// An empty folder for a log that its owner has trimmed may be the bare mount point of the real archive. A trim
+    /// behind a new archive there would leave its entries' only copy hidden under the volume.
+    async fn check_may_begin(&self) -> Result<(), Error> {
+        if self.keep.is_none() || !self.store.is_folder() {
+            return Ok(());
+        }
+        let (network, ns) = (self.client.network(), self.store.ns);
+        let entries = self.client.policy(ns, self.access.clone()).await?.entries;
+        let log = Log::restore(network, ns, Default::default(), entries);
+        if log.policy().is_none_or(|policy| policy.floor() <= 1) {
+            // Only its retention has raised the floor.
+            return Ok(());
+        }
+        let why = "the log has been trimmed, but the folder has no archive of it: mount its volume again, or begin a \
+                   new archive there with one run that trims nothing (without --keep)";
+        Err(Error::Store(why.into()))
     }
 
     /// Stores what the live log still has of a hole, and returns those parts.

@@ -31,12 +31,13 @@ impl Joined {
         if read.from == Start::Earliest {
             read.from = Start::At(first);
         }
-        if let Start::After(cursor) = &mut read.from {
-            // An archive is not read by time.
-            cursor.root = cursor.root.filter(|_| cursor.waits_for().is_none());
-        }
         let mut cursor = match read.from {
             Start::At(seq) if read.since.is_none() => Walk::before(&store, seq),
+            Start::After(cursor) if cursor.waits_for().is_some() => {
+                let why = "the cursor waits for a time, and an archive is not read by time: resume it from the live \
+                           log until it has had an entry";
+                return Err(Error::Usage(why.into()));
+            }
             Start::After(cursor) => cursor,
             _ => return Err(Error::Usage("an archive is read from a number, a cursor or `earliest`".into())),
         };

@@ -96,6 +96,10 @@ impl Store {
         Ok(Self { pin: self.inode()?, ..self.clone() })
     }
 
+    pub(crate) fn is_folder(&self) -> bool {
+        self.folder.is_some()
+    }
+
     fn inode(&self) -> Result<Option<(u64, u64)>, Error> {
         let Some(folder) = &self.folder else { return Ok(None) };
         let found = folder.metadata().map_err(|why| {

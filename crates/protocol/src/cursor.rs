@@ -27,6 +27,9 @@ const LISTED: Hash = Hash([0xfe; 32]);
 const LISTED_TEXT: &str = "listed";
 /// Begins the stand-in for the root of a place that waits for a time. The rest is that time.
 const WAITING: [u8; 24] = [0xfd; 24];
+/// Comes before that time in the text, so that an older reader refuses the place and takes it for no root. The time
+/// has 16 hexadecimal digits, so that a line which is cut short shows.
+const WAITING_TEXT: &str = "from-";
 
 impl Cursor {
     /// The place after entry `seq` of `era`, with no root.
@@ -79,11 +82,12 @@ impl Cursor {
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}:{}", self.ns, self.seq)?;
-        match self.root {
-            Some(AHEAD) => write!(f, ":{AHEAD_TEXT}")?,
-            Some(LISTED) => write!(f, ":{LISTED_TEXT}")?,
-            Some(root) => write!(f, ":{root}")?,
-            None => {}
+        match (self.root, self.waits_for()) {
+            (_, Some(Time(time))) => write!(f, ":{WAITING_TEXT}{time:016x}")?,
+            (Some(AHEAD), _) => write!(f, ":{AHEAD_TEXT}")?,
+            (Some(LISTED), _) => write!(f, ":{LISTED_TEXT}")?,
+            (Some(root), _) => write!(f, ":{root}")?,
+            (None, _) => {}
         }
         if self.era > 0 { write!(f, "@{}{}", self.era, self.lineage) } else { Ok(()) }
     }
@@ -107,7 +111,10 @@ impl FromStr for Cursor {
             let root = |text: &str| match text {
                 AHEAD_TEXT => Ok(AHEAD),
                 LISTED_TEXT => Ok(LISTED),
-                _ => text.parse(),
+                _ => match text.strip_prefix(WAITING_TEXT) {
+                    Some(time) => ("fd".repeat(WAITING.len()) + time).parse(),
+                    None => text.parse(),
+                },
             };
             let (era, lineage): (Era, Lineage) = (era.parse().ok()?, lineage.parse().ok()?);
             let cursor = Self { ns, seq, root: parts.next().map(root).transpose().ok()?, era, lineage };

@@ -120,6 +120,7 @@ impl Reader {
     /// The first entry, if it does not depend on the head.
     pub fn fixed_start(&self) -> Option<Seq> {
         match self.read.from {
+            _ if self.resumes_wait() => None,
             Start::At(seq) => Some(seq.max(1)),
             Start::After(cursor) => Some(cursor.seq.saturating_add(1)),
             Start::Earliest | Start::Last | Start::LastData | Start::Next => None,
@@ -146,14 +147,14 @@ impl Reader {
         if !self.read.follow {
             self.read.to = Some(self.last().min(size));
         }
-        self.search_start(size);
+        self.search_start(size, head.item.time);
         self.unannounced = (!self.is_announced).then(|| Box::new(head.clone()));
     }
 
     /// Whether the start may yet move past trimmed entries.
     pub fn is_seeking(&self) -> bool {
         self.unannounced.is_some()
-            && (matches!(self.read.from, Start::Earliest | Start::Last) || self.seeks_last_data())
+            && (matches!(self.read.from, Start::Earliest | Start::Last) || self.searches_for_start())
             && self.delivered() < self.size.min(self.last())
             && self.early.first_key_value().is_none_or(|(first, _)| first - 1 > self.delivered())
     }

@@ -23,6 +23,8 @@ pub(crate) struct Search {
     stride: u64,
     /// The last entry that it covers.
     pub end: Seq,
+    /// The last entry that is known to be older than the time. Unlike `low`, it takes no trim for proof.
+    pub older: Seq,
     /// The best entry so far, and its page.
     pub found: Option<(Seq, Opened)>,
 }
@@ -30,7 +32,7 @@ pub(crate) struct Search {
 impl Search {
     /// Searches the entries after `after`, up to `end`.
     pub fn new(goal: Goal, after: Seq, end: Seq) -> Box<Self> {
-        Box::new(Self { goal, low: after, high: end, stride: 1, end, found: None })
+        Box::new(Self { goal, low: after, high: end, stride: 1, end, older: after, found: None })
     }
 
     /// The entries to read next. None once it is over.
@@ -53,10 +55,12 @@ impl Search {
         match self.goal {
             Goal::Time(time) => match open.iter().find(|entry| entry.time >= time).map(|entry| entry.seq) {
                 Some(seq) => {
-                    self.low = if seq > first { seq - 1 } else { self.low };
+                    if seq > first {
+                        (self.low, self.older) = (seq - 1, seq - 1);
+                    }
                     (self.high, self.found) = (seq - 1, Some((seq, opened)));
                 }
-                None => self.low = last,
+                None => (self.low, self.older) = (last, last),
             },
             Goal::LastData if last < self.high => self.stride = last + 1 - first,
             Goal::LastData => match open.iter().rfind(|entry| entry.write.payload().is_some()) {

@@ -43,7 +43,7 @@ const BACKLOG = 256;
 const POLL_MS = 500;
 
 /** Begins the stand-in for the root of a place that waits for a time. The rest is that time. */
-const WAITING = "fd".repeat(24);
+const WAITING = "from-";
 
 /** A place in a namespace: the last entry read, and the root up to it. */
 export interface Place {
@@ -203,6 +203,11 @@ export class Feed {
     return typeof from === "object" && !floor && from.seq + 1 === to;
   }
 
+  private get resumesWait(): boolean {
+    const { from, since } = this.span;
+    return typeof from === "object" && from.era !== undefined && since !== undefined && !this.newest;
+  }
+
   private get isFromEarlierEra(): boolean {
     return !this.place.isAhead && (this.place.era ?? this.era) < this.era;
   }
@@ -257,6 +262,8 @@ export class Feed {
     const goal = from === "last-data" ? from : from === "earliest" ? this.span.since : undefined;
     if (goal !== undefined) await this.owner.inTurn(() => this.searchStart(goal, Math.min(size, this.to)));
     else if (this.mayMove) await this.owner.inTurn(() => this.seek(page));
+    else if (this.resumesWait && !isOutlived(page))
+      await this.owner.inTurn(() => this.passOlder(since!, page));
     this.older = Math.max(size, this.place.seq);
     if (this.newest && goal === undefined) this.newest.begin(undefined);
     this.measure(page);
@@ -291,6 +298,22 @@ export class Feed {
     this.mayMove = false;
     if (this.newest) this.newest.begin(found);
     else if (found) this.hold(found.page);
+  }
+
+  /**
+   * Moves a place that waits for a time past the older entries, so that it does not age out with them. It passes no
+   * trimmed entry that may have reached the time.
+   */
+  private async passOlder(time: number, { head, era }: OpenPage): Promise<void> {
+    const end = Math.min(head.size, this.to);
+    let older = Math.max(this.place.seq, time > head.time ? end : 0);
+    await search(time, [older, end], async (from, limit) => {
+      const page = await this.queries.ask(this.ns, this.range(from, limit), this.access, this.span.timeoutMs);
+      const last = page.entries.findLast((entry) => entry.time < time && entry.seq <= end);
+      if (last && page.era === era) older = Math.max(older, last.seq);
+      return page;
+    });
+    if (older > this.place.seq) this.place = { seq: older, root: undefined, era };
   }
 
   private search(
@@ -430,7 +453,7 @@ export class Feed {
     const timeoutMs = wait ? Infinity : this.span.timeoutMs;
     if (!follow) {
       // Without room in the budget, only the head is asked for.
-      const seq = typeof from === "object" ? from.seq : undefined;
+      const seq = typeof from === "object" && !this.resumesWait ? from.seq : undefined;
       const to = Math.min(this.to, size ?? Infinity);
       const limit =
         seq === undefined || !share.mayAsk ? 0 : Math.max(0, Math.min(FIRST_PAGE_ENTRIES, to - seq));

@@ -14,9 +14,9 @@ import { Rota } from "./rota.js";
 import { type Store, update } from "./store.js";
 
 export const CURSOR_LINE =
-  /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64})|:(ahead|listed))?(?:@(\d{1,7})((?:~\d{1,7}\.\d{1,16})+)?)?$/;
+  /^([0-9a-f]{64}):(\d{1,16})(?::([0-9a-f]{64}|from-[0-9a-f]{16})|:(ahead|listed))?(?:@(\d{1,7})((?:~\d{1,7}\.\d{1,16})+)?)?$/;
 
-/** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT`, `ID:NUMBER:ahead` or `ID:NUMBER:listed`, and after a recovery `@ERA` and a lineage. */
+/** A cursor has a line for each namespace: `ID:NUMBER`, `ID:NUMBER:ROOT`, `ID:NUMBER:from-TIME`, `ID:NUMBER:ahead` or `ID:NUMBER:listed`, and after a recovery `@ERA` and a lineage. */
 export function parseCursor(text: string, where: string): Map<string, Place> {
   const places = new Map<string, Place>();
   text.split("\n").forEach((line, at) => {

@@ -91,6 +91,47 @@ fn a_run_fills_the_holes_that_the_live_log_can_before_it_trims() {
 }
 
 #[test]
+fn a_run_that_can_fill_only_some_of_a_hole_says_so_and_trims_nothing() {
+    let (shell, parts) = three_parts();
+    shell.ok(&format!("rm {}; keelway ns trim lot --below 16", parts[1]));
+    let said = shell.exits(6, &format!("{ARCHIVE} --keep 0B")).stderr;
+    assert!(said.contains("entries 12 to 15 were trimmed"), "{said}");
+    assert_eq!(shell.data("keelway read lot"), numbers(15..=30));
+    shell.ok("keelway ns trim lot --below 32");
+    assert_eq!(shell.data(&format!("{READ} --from 16")), numbers(15..=30));
+}
+
+#[test]
+fn a_run_that_starts_while_its_folder_is_away_trims_nothing() {
+    let (shell, _) = three_parts();
+    let job = format!("{ARCHIVE} --keep 0B");
+    shell.ok(&format!("{job}; mv vault volume; keelway write lot 31"));
+    for _ in 0..2 {
+        shell.fails(1, &job, "mount its volume");
+    }
+    shell.ok(&format!("rm -r vault; mv volume vault; {job}"));
+    assert_eq!(shell.data(READ), numbers(1..=31));
+    shell.ok("keelway write lot 32; keelway archive lot --to new; keelway archive lot --to new --keep 0B");
+    assert_eq!(shell.data("keelway read lot --archive new"), ["32"]);
+}
+
+#[test]
+fn a_new_archive_may_trim_a_log_that_has_only_aged() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot --max-age 1s; keelway write lot 1");
+    while !shell.data("keelway read lot").is_empty() {}
+    shell.ok(&format!("keelway ns set lot --max-age 1h; keelway write lot 2; {ARCHIVE} --keep 0B"));
+    assert_eq!(shell.data(READ).last().unwrap(), "2");
+}
+
+#[test]
+fn an_archive_refuses_a_cursor_that_waits_for_a_time() {
+    let (shell, _) = three_parts();
+    shell.ok("keelway pipe lot --from 2999-01-01T00:00:00Z --cursor place --exec true; grep -q :from- place");
+    shell.fails(2, "keelway pipe lot --archive vault --cursor place --exec cat", "waits for a time");
+}
+
+#[test]
 fn a_follow_stores_nothing_while_its_folder_is_away() {
     let (shell, _) = three_parts();
     let archiver = shell.start(&format!("{ARCHIVE} --follow --part-age 0s --json 2>said"));

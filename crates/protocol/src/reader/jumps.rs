@@ -67,8 +67,17 @@ impl Reader {
         self.search.is_some()
     }
 
-    pub(super) fn seeks_last_data(&self) -> bool {
-        self.is_searching() && self.read.from == Start::LastData
+    pub(super) fn searches_for_start(&self) -> bool {
+        self.is_searching() && (self.read.from == Start::LastData || self.resumes_wait())
+    }
+
+    /// Whether it is about to go on from a place that waits for a time. It first moves past the older entries, so
+    /// that the place does not age out with them.
+    pub(super) fn resumes_wait(&self) -> bool {
+        matches!(self.read.from, Start::After(_))
+            && self.read.since.is_some()
+            && !self.is_announced
+            && !self.is_paced()
     }
 
     pub fn is_paced(&self) -> bool {
@@ -89,14 +98,18 @@ impl Reader {
     }
 
     /// Searches for the start, if the first head does not give it.
-    pub(super) fn search_start(&mut self, size: Seq) {
-        let goal = match (self.read.from, self.read.since) {
-            (Start::LastData, _) => Goal::LastData,
-            (Start::Earliest, Some(time)) => Goal::Time(time),
+    pub(super) fn search_start(&mut self, size: Seq, now: Time) {
+        let end = size.min(self.last());
+        let (goal, after) = match (self.read.from, self.read.since) {
+            (Start::LastData, _) => (Goal::LastData, 0),
+            (Start::Earliest, Some(time)) => (Goal::Time(time), 0),
+            (Start::After(cursor), Some(time)) if self.resumes_wait() => {
+                (Goal::Time(time), if time > now { cursor.seq.max(end) } else { cursor.seq })
+            }
             _ => return,
         };
         self.pace.iter_mut().for_each(|pace| pace.asking = None);
-        self.search = Some(Search::new(goal, 0, size.min(self.last())));
+        self.search = Some(Search::new(goal, after, end));
     }
 
     /// Gives a page back, unless the read goes by jumps now.
@@ -128,7 +141,12 @@ impl Reader {
             self.search_up_to(self.size);
         }
         let Some(search) = self.search.take_if(|search| search.next().is_none()) else { return };
-        let position = search.found.as_ref().map_or(search.end, |(seq, _)| seq - 1);
+        let position = match &search.found {
+            // A saved place passes no trimmed entry that may have reached the time.
+            _ if self.resumes_wait() => search.older,
+            Some((seq, _)) => seq - 1,
+            None => search.end,
+        };
         if self.era > 0 && position <= 1 {
             self.lineage = Lineage::ORIGINAL;
         } else if self.lineage.written_in() < self.era && position > self.delivered() {
