@@ -254,3 +254,13 @@ def test_a_lost_retention_lapses_once_the_namespace_has_opened_unless_it_keeps_m
         7_200_000,
         7_200_000,
     ]
+
+
+def test_a_lost_placement_is_repeated_in_one_entry(network: Network, connect: Connect) -> None:
+    client = connect()
+    ns = client.create()
+    client.write(ns, b"<rotten>")
+    network.cli("ns", "set", ns, "--members", "3", "--own-committee=false")
+    recover_past_a_bad_byte(network, client, client.create("marker"))
+    assert resume(client, ns) == 4
+    assert [entry["kind"] for entry in network.log(ns)[1:]] == ["resume", "set", "resume"]

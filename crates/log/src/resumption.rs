@@ -69,7 +69,12 @@ impl<'a> Resumption<'a> {
             steps.extend(self.trim(lost));
             let (closing, others): (Vec<_>, Vec<_>) =
                 self.settings(lost).into_iter().partition(|one| Loss::of_setting(one) == Loss::MayClose);
+            // A leader judges a placement as a whole.
+            let (placement, others): (Vec<_>, Vec<_>) = others.into_iter().partition(|one| {
+                matches!(one, Setting::OwnCommittee(_) | Setting::Members(_) | Setting::Sites(_))
+            });
             steps.extend(others.into_iter().map(|setting| Change::set([setting])));
+            steps.extend((!placement.is_empty()).then(|| Change::set(placement)));
             let is_due = !closing.is_empty() && !self.has_close() && self.closes(lost).is_empty();
             steps.extend(is_due.then(|| Change::set(closing)));
             steps.extend(repeats(lost, entries));

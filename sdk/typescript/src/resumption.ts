@@ -20,6 +20,9 @@ type Field = keyof Settings;
 
 const CLOSING: Field[] = ["closeAt", "extendMs", "closeBy"];
 
+/** A leader judges these as a whole. */
+const PLACEMENT: Field[] = ["ownCommittee", "members", "sites"];
+
 const UNDECIDED =
   "The namespace admits only them until they make each again, or overrule it, and then resume again. To overrule a " +
   "close, set `closeAt`, even to null, or close the namespace if that is refused. For a revocation grant the keys, " +
@@ -90,11 +93,13 @@ class Losses {
     const only = (fields: Field[]) =>
       changeFor(Object.fromEntries(fields.map((one) => [one, settings[one]])));
     const closing = fieldsOf(settings).filter((field) => CLOSING.includes(field));
-    const others = fieldsOf(settings).filter((field) => !CLOSING.includes(field));
+    const placement = fieldsOf(settings).filter((field) => PLACEMENT.includes(field));
+    const others = fieldsOf(settings).filter((field) => ![...closing, ...placement].includes(field));
     const isDue = closing.length > 0 && !this.hasClose() && this.closes().length === 0;
     return [
       ...this.trim(),
       ...others.map((field) => only([field])),
+      ...(placement.length > 0 ? [only(placement)] : []),
       ...(isDue ? [only(closing)] : []),
       ...repeats(this.lost, entries),
       ...(this.deletes() ? [{ kind: "delete" } as const] : []),

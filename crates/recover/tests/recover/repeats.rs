@@ -226,6 +226,9 @@ fn the_last_word_on_every_other_field_is_repeated() {
             [resume(1, true)]
         );
     }
+    let placement = Change::set([Setting::Members(Some(5)), Setting::Sites(Vec::new())]);
+    let lost = lost_after(&lot, [placement.clone()]);
+    assert_eq!(steps(&lot, 1, &lost), [resume(1, false), placement, resume(1, true)]);
     let limit = |bytes| Change::set([Setting::MaxPayload(Some(bytes))]);
     let lost = lost_after(&lot, [limit(1), limit(2)]);
     assert_eq!(steps(&lot, 1, &lost), [resume(1, false), limit(2), resume(1, true)]);
