@@ -8,7 +8,7 @@ A paused sweep wrote a former recovery key back into up to 900 of 1,000 lots, a 
 ## The design
 
 1. **A plan follows from a lot and a catalog that were read in that order.** `Rights::missing` and `Rights::handing_over` are pure functions of the two. An older reading of the catalog may only decide that nothing is missing, so a sweep of settled lots asks nothing more.
-2. **A write names its reading of the lot,** in its nonce. The leader declines it after the owners' later change of owners, recovery keys or app, or their withdrawal. Bans name none, and grants already name the last withdrawal.
+2. **A write names its reading of the lot,** in its nonce. The leader declines it after the owners' later change of owners, recovery keys or app, or a withdrawal by their sweep or handover. Bans name none, and grants already name the last withdrawal.
 3. **A later sweep always leaves such an entry,** even where the lot looks right. Each lot gets each withdrawal. It gets a named copy of the catalog's last change of recovery keys, once there has been an earlier one. A rotation writes the owners of a lot that has only had its creator.
 4. **After its writes, a sweep looks at the catalog again,** and plans again if that has moved.
 
@@ -33,6 +33,7 @@ A catalog sets its `App` to its own ID, which nodes have always read as "no app"
 
 Reading the policy after each revocation would cost a lot with a million bidders tens of megabytes. So the client first sends a write that can never land, and the leader answers whether the namespace is no catalog. Any other answer, such as that of 0.6.0, makes it read the policy.
 That answer is not certified. A lying gateway can therefore spare a plain change its sweep, as in 0.6.0, and the commands under `app` do not depend on it.
+An owner that cannot sign alone cannot set the mark. So the leader gives that answer only where each owner signs alone, and elsewhere the client looks for a listing.
 
 ## Handovers
 

@@ -111,10 +111,13 @@ impl Before<'_> {
         }
     }
 
+    /// An owner that cannot sign alone can list a namespace, but cannot mark the catalog.
     fn is_told_of_no_catalog(self, write: &Write) -> bool {
         write.body.expect_seq == Some(ASKS_FOR_CATALOG)
             && self.policy.is_some_and(|policy| {
-                !policy.is_catalog() && write.signatures().any(|(key, _)| policy.may_read(Some(&key)))
+                !policy.is_catalog()
+                    && policy.owners().threshold == 1
+                    && write.signatures().any(|(key, _)| policy.may_read(Some(&key)))
             })
     }
 

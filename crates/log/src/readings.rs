@@ -4,9 +4,10 @@
 //! apply this rule, so no entry that has a number is judged by it.
 
 use crate::{Log, Policy};
-use keelway_format::{Action, Change, NotYet, Reading, Seq, Setting, Write};
+use keelway_format::{Action, Change, NotYet, Original, Reading, Seq, Setting, Write};
 
-/// The last entries that can outdate a reading. Data, grants and guests are not among them, so they starve no change.
+/// The last entries that can outdate a reading. Data, grants, guests and plain withdrawals are not among them, so
+/// they starve no change.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LastChanges {
     /// Of the closing time, its extension or its limit.
@@ -21,7 +22,9 @@ impl Policy {
         let is_copied = match change {
             Change::Recover(_) => true,
             _ if !self.owners().are_signers(&write.signers) => false,
-            Change::SetOwners(_) | Change::Withdraw { .. } => true,
+            Change::SetOwners(_) | Change::Withdraw { copy_of: Some(Original::App { .. }), .. } => true,
+            // A handover's withdrawal names a reading. The namespace's own names none.
+            Change::Withdraw { .. } => write.body.order.has_missed(Reading { era: self.era(), seq }),
             _ => change.settings().iter().any(|one| matches!(one, Setting::Recovery(_) | Setting::App(_))),
         };
         if is_copied {

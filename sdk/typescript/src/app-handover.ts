@@ -17,6 +17,7 @@ import { same } from "./format/decree.js";
 import { Domain, hashing, toHex } from "./format/hash.js";
 import { grantOf, withdrawalOf } from "./format/settings.js";
 import { type Change, Owners } from "./format/types.js";
+import { ownersFit } from "./format/write.js";
 
 /** A rotation reads the catalog again if that has grown meanwhile, up to this often. */
 const ROUNDS = 16;
@@ -103,6 +104,7 @@ export class Handover {
       const catalog = await app.history(ns);
       const [rights, isOwner] = [new Rights(catalog), catalog.rank(as.key.public) === RANK.owner];
       if (!isOwner && !same(catalog.owners, change.owners)) savedIn(ns, NOT_ENTITLED);
+      if (isOwner) this.checkOwners(catalog);
       const changes = this.changes(rights, catalog);
       // This comes first, or another sweep would give the namespaces the commitment again.
       if (changes.includes(NO_RECOVERY)) {
@@ -135,6 +137,14 @@ export class Handover {
       return;
     }
     savedIn(ns, { outcome: "unknown", reason: "busy" });
+  }
+
+  /** Throws if the catalog will refuse the new owners. Its turn comes last, when the recovery keys and the roles are gone. */
+  private checkOwners({ ns, revoked }: History): void {
+    const { owners } = this.change;
+    if (!ownersFit(owners)) savedIn(ns, { outcome: "refused", reason: "malformed" });
+    const [ban] = owners.keys.flatMap((key) => revoked.of(key));
+    if (ban) savedIn(ns, { outcome: "refused", reason: "names_revoked_key", at: ban.seq });
   }
 
   private async lotsGo(rights: Rights): Promise<Error | undefined> {

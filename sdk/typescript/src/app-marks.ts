@@ -3,11 +3,13 @@
  *
  * A catalog names itself as its app. A listing is followed by that mark and then by a reading of the rights, and a
  * change by a look for the mark. So one of the two sees the other.
+ * An owner that cannot sign alone cannot set the mark, so there the listing itself is looked for.
  */
 
 import { History, RANK } from "./app-history.js";
+import { CatalogOwners } from "./app-listing.js";
 import { Rights } from "./app-rights.js";
-import { NOT_ENTITLED } from "./app-sweep.js";
+import { NOT_ENTITLED, Sweeper } from "./app-sweep.js";
 import type { Client } from "./client.js";
 import { settingsOf } from "./format/settings.js";
 import type { Change } from "./format/types.js";
@@ -16,6 +18,9 @@ import { type Outcome, ReadError, WriteError, type Written } from "./outcome.js"
 
 /** A write that expects this number is told that it is the last if its namespace is no catalog. */
 const ASKS_FOR_CATALOG = 2 ** 54;
+
+/** How many data entries are searched for a listing, so that a ban does not read the whole of a long log. */
+const SEARCHED_FOR_A_LISTING = 1000;
 
 /** Whether a change would need a sweep if its namespace were a catalog. A key that leaves needs none. */
 export function mayNeedSweep(change: Change, me: string): boolean {
@@ -29,6 +34,25 @@ function isForTheApp(catalog: History, change: Change): boolean {
   if (change.kind === "revoke") return change.keys.some((key) => rights.isBanned(key));
   if (change.kind !== "withdraw") return true;
   return catalog.withdrawals(change.keys[0], change.roles[0]!).at(-1)?.rank === RANK.owner;
+}
+
+/** Whether it is marked, or its owners sign together and one of them has listed a namespace that it created. */
+async function isCatalog(sweeper: Sweeper, catalog: History): Promise<boolean> {
+  if (catalog.isCatalog || catalog.owners.threshold === 1) return catalog.isCatalog;
+  const reader = await sweeper.kept();
+  try {
+    let searched = 0;
+    let owners: CatalogOwners | undefined;
+    for await (const entry of reader) {
+      owners ??= new CatalogOwners().skipTo(entry.seq, catalog.entries);
+      const listing = owners.take(entry);
+      if (listing && !listing.isForeign && sweeper.isCreatedByLister(listing)) return true;
+      if (entry.kind === "data" && ++searched === SEARCHED_FOR_A_LISTING) break;
+    }
+    return false;
+  } finally {
+    reader.close();
+  }
 }
 
 /** A refusal would say that the change itself is not in the log, so none is passed on. */
@@ -66,7 +90,8 @@ export async function sweepAfter(
       return [];
     });
     const catalog = new History(entries);
-    if (catalog.isCatalog && isForTheApp(catalog, change)) await client.app(ns, as).sync();
+    const isDue = entries.length > 0 && isForTheApp(catalog, change);
+    if (isDue && (await isCatalog(new Sweeper(client, ns, as), catalog))) await client.app(ns, as).sync();
     return written;
   } catch (error) {
     console.warn(`a change is saved in ${ns}, but may not have reached all of its app: ${String(error)}`);

@@ -260,8 +260,9 @@ export class Rights {
   /**
    * The keys that `asked` bans. A namespace's copy of a role has its copier as issuer, and so does not fall with the
    * original. So the holders of fallen roles are banned by name, but only once the catalog has taken the fall.
+   * A sync bans them all, since it finishes the catalog's plain revocations.
    */
-  private banned({ keys, roles, grantsFall }: Asked): Map<string, number> {
+  private banned({ keys, roles, grantsFall, isSync }: Asked): Map<string, number> {
     const banned = new Map<string, number>();
     if (roles) return banned;
     for (const key of keys) banned.set(key, grantsFall ? 0 : Infinity);
@@ -271,7 +272,7 @@ export class Rights {
           ({ role }) => role === fallen || RANK[role] >= Math.max(RANK.inviter, RANK[fallen]),
         );
       const lost = this.unwithdrawn(key).filter(
-        (one) => keys.has(one.issuer!) && this.hasFallen(one) && !isCovered(one.role),
+        (one) => (isSync || keys.has(one.issuer!)) && this.hasFallen(one) && !isCovered(one.role),
       );
       if (lost.length > 0 && !this.catalog.isOwner(key))
         tighten(banned, [key, lost.some(({ role }) => RANK[role] > 0) ? 0 : Infinity]);

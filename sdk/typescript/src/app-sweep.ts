@@ -152,11 +152,14 @@ export class Sweeper {
    * Whether no owner of the catalog has listed a namespace, or none has owned it. If its policy cannot be read, an
    * owner takes it for the app's only if its lister created it.
    */
-  isForeign(catalog: History, { ns, entry, isForeign }: Listing, lot: History | undefined): boolean {
-    if (isForeign || lot)
-      return isForeign || ![...lot!.everOwners].some((key) => catalog.everOwners.has(key));
+  isForeign(catalog: History, listing: Listing, lot: History | undefined): boolean {
+    if (listing.isForeign) return true;
+    if (lot) return ![...lot.everOwners].some((key) => catalog.everOwners.has(key));
+    return catalog.isOwner(this.as.key.public) && !this.isCreatedByLister(listing);
+  }
+
+  isCreatedByLister({ ns, entry }: Listing): boolean {
     const { name } = JSON.parse(entry.text) as { name?: unknown };
-    const isCreated = typeof name === "string" && ns === this.client.namespace(name, entry.signer);
-    return catalog.isOwner(this.as.key.public) && !isCreated;
+    return typeof name === "string" && ns === this.client.namespace(name, entry.signer);
   }
 }

@@ -109,7 +109,10 @@ export class App {
    * what the catalog has.
    */
   async sync(): Promise<void> {
-    const trimmed = await this.inEach({ ...NOTHING_NEW, isSync: true });
+    const asked = { ...NOTHING_NEW, isSync: true };
+    // The namespaces get the bans of those whose roles have fallen even if the catalog does not take them.
+    await this.record(asked);
+    const trimmed = await this.inEach(asked);
     if (trimmed) throw trimmed;
   }
 
@@ -147,7 +150,8 @@ export class App {
   /** Puts a change in the catalog, unless it is there. The holders of the roles that fall are banned in a second round. */
   private async record(asked: Asked, isFirst = true): Promise<Written | undefined> {
     const { keys, roles } = asked.withdrawn ?? asked;
-    if (keys.size === 0 || roles?.length === 0) return { outcome: "refused", reason: "malformed" };
+    if ((keys.size === 0 && !asked.isSync) || roles?.length === 0)
+      return { outcome: "refused", reason: "malformed" };
     const [rights, me] = [await this.sweeper.rights(), this.as.key.public];
     const [at, changes] = [rights.bars(asked), rights.unrecorded(me, asked)];
     if (at !== undefined) return { outcome: "refused", reason: "names_revoked_key", at };

@@ -6,7 +6,7 @@ import { History } from "../src/app-history.js";
 import { decode } from "../src/format/codec.js";
 import { Domain, hashing, toHex } from "../src/format/hash.js";
 import { type Change, Owners, type Request, Write } from "../src/format/types.js";
-import { client, gateway } from "./network.js";
+import { client, gateway, owner } from "./network.js";
 
 const keys = (count: number) => Promise.all(Array.from({ length: count }, () => Key.generate()));
 const commitmentOf = (key: Key) =>
@@ -203,4 +203,41 @@ test("a grant gives back no role that was withdrawn after its call", async (t) =
   assert(!(await writes()));
   saved(await bus.grant(ns, key.public));
   assert(await writes());
+});
+
+test("a role that falls in the catalog ends in its lots", async (t) => {
+  const [bus, [stolen, thief]] = [await client(t), await keys(2)];
+  const catalog = await bus.create(t.name);
+  const [app, taken] = [bus.app(catalog), bus.app(catalog, { key: stolen })];
+  const old = await app.create(`${t.name}/old`);
+  await app.rotate(stolen!.public);
+  await taken.grant(thief!.public, { role: "admin" });
+  await taken.rotate(owner.public);
+  const lots = [old, await app.create(`${t.name}/new`)];
+  saved(await bus.revoke(catalog, stolen!.public, { grants: { kind: "fall" } }));
+  for (const lot of lots) assert.notEqual((await bus.write(lot, "bid", { key: thief })).outcome, "saved");
+  await assert.rejects(app.grant(thief!.public), /revoked/);
+});
+
+test("a ban that joint owners sign reaches the lots of their unmarked catalog", async (t) => {
+  const [bus, [partner, cheat]] = [await client(t), await keys(2)];
+  const catalog = await bus.create(t.name);
+  const owners = { threshold: 2, keys: [owner.public, partner!.public].sort() };
+  saved(await bus.change(catalog, { kind: "set_owners", owners }));
+  const lot = await bus.app(catalog).create(`${t.name}/lot`);
+  saved(await bus.grant(lot, cheat!.public));
+  saved(await bus.revoke(catalog, cheat!.public, { key: [owner, partner!] }));
+  assert.notEqual((await bus.write(lot, "bid", { key: cheat })).outcome, "saved");
+});
+
+test("a rotation that the catalog would refuse leaves the recovery keys", async (t) => {
+  const [bus, [heir, banned]] = [await client(t), await keys(2)];
+  const catalog = await bus.create(t.name);
+  const app = bus.app(catalog);
+  await app.create(`${t.name}/lot`);
+  saved(await bus.change(catalog, { kind: "set_recovery", commitment: commitmentOf(heir!) }));
+  await app.revoke(banned!.public);
+  await assert.rejects(app.rotate(banned!.public), /revoked/);
+  await assert.rejects(app.rotate(heir!.public, { threshold: 2 }), WriteError);
+  await bus.app(catalog, { key: heir }).recover(heir!.public);
 });

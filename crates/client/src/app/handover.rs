@@ -4,7 +4,9 @@ use super::sweep::{PLANS, may_be_overtaken};
 use super::{App, AppChange, AppError, History, Listed, Listing, Rank, Rights, Skip, Sweep, Swept};
 use super::{POLICIES_IN_FLIGHT, not_entitled, saved};
 use futures::{StreamExt, stream};
-use keelway_format::{Change, NsId, Owners, Reading, Refusal, Seq};
+use keelway_format::{
+    Action, Body, Change, NsId, Owners, Reading, Refusal, Seq, Signature, Signers, Time, Write, WriteId,
+};
 use keelway_protocol::{Access, Answer, Doubt, Draft, Outcome, Question, ReadError, Written};
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -99,6 +101,9 @@ impl App {
             if !is_owner && rights.catalog.policy.owners() != handover.owners() {
                 return Err(not_entitled(catalog));
             }
+            if let Some(why) = self.refusal_of(handover, &rights.catalog).filter(|_| is_owner) {
+                return Err(AppError::Write(catalog, Written::bare(Outcome::Refused(why)).into()));
+            }
             let mut steps = self.steps(handover, &rights, &rights.catalog);
             // This comes first, or another sweep would give the namespaces the commitment again.
             if steps.contains(&Change::SetRecovery(None)) {
@@ -148,6 +153,15 @@ impl App {
             return missed.or(trimmed).map_or(Ok(()), Err);
         }
         Err(AppError::Write(catalog, Written::bare(Outcome::Unknown(Doubt::Busy)).into()))
+    }
+
+    /// Why the catalog will refuse the new owners. Its turn comes last, when the recovery keys and the roles are gone.
+    fn refusal_of(&self, handover: &Handover, catalog: &History) -> Option<Refusal> {
+        let body =
+            Body::new(self.catalog, WriteId::from_text("", Time(0)), Action::change(handover.change()));
+        let write = Write { body, signers: Signers::Key(self.key.public(), Signature([0; 64])) };
+        let revoked = handover.owners().keys.iter().find_map(|key| catalog.policy.revoked_at(key));
+        write.check_form().err().or(revoked.map(|at| Refusal::NamesRevokedKey { at }))
     }
 
     fn steps(&self, handover: &Handover, rights: &Rights, lot: &History) -> Vec<Change> {

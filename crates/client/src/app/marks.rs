@@ -2,12 +2,18 @@
 //!
 //! A catalog names itself as its app, which also keeps other apps' guests out. A listing is followed by that mark and
 //! then by a reading of the rights, and a change by a look for the mark. So one of the two sees the other.
+//! An owner that cannot sign alone cannot set the mark, so there the listing itself is looked for.
 
-use super::{App, AppError, Rank, Rights, saved};
+use super::{App, AppError, Listing, Rank, Rights, saved};
 use crate::{Changes, Client};
+use futures::{StreamExt, TryStreamExt};
 use keelway_format::limits::ASKS_FOR_CATALOG;
-use keelway_format::{Change, NotYet, NsId, PublicKey, SecretKey, Setting};
+use keelway_format::{Change, Entry, NotYet, NsId, PublicKey, SecretKey, Setting};
 use keelway_protocol::{Outcome, ReadError, Written};
+use std::future::ready;
+
+/// How many data entries are searched for a listing, so that a ban does not read the whole of a long log.
+const SEARCHED_FOR_A_LISTING: usize = 1000;
 
 impl Rights {
     /// Whether a change that has just been saved in the catalog is one that its namespaces copy.
@@ -36,6 +42,22 @@ impl App {
             *marked_after = Some(catalog.app_set_at);
         }
         Ok(())
+    }
+
+    /// Whether it is marked, or its owners sign together and one of them has listed a namespace that it created.
+    async fn is_catalog(&self, Rights { catalog }: &Rights) -> Result<bool, AppError> {
+        if catalog.policy.is_catalog() || catalog.policy.owners().threshold == 1 {
+            return Ok(catalog.policy.is_catalog());
+        }
+        let lists = |entry: Entry| {
+            Listing::of(&entry, &[]).is_some_and(|Listing { ns, name, signer, seq, .. }| {
+                catalog.owned_at(&signer, seq) && self.client.namespace(signer, &name) == ns
+            })
+        };
+        let unread = |error| AppError::Read(self.catalog, error);
+        let entries = self.client.read(self.kept(self.catalog)).await.map_err(unread)?;
+        let data = entries.try_filter(|entry| ready(entry.write.payload().is_some()));
+        data.take(SEARCHED_FOR_A_LISTING).try_any(|entry| ready(lists(entry))).await.map_err(unread)
     }
 
     /// Whether the leader says that this is no catalog, which spares a read of its whole policy.
@@ -83,8 +105,8 @@ impl Client {
             }
             read => read?,
         };
-        let is_due = rights.catalog.policy.is_catalog()
-            && changes.list().iter().any(|change| rights.is_for_the_app(change));
+        let is_due = changes.list().iter().any(|change| rights.is_for_the_app(change))
+            && app.is_catalog(&rights).await?;
         Ok(is_due.then_some(app))
     }
 

@@ -140,10 +140,11 @@ impl Rights {
 
     /// The keys that `asked` bans, each with whether its grants fall. A namespace's copy of a role has its copier as
     /// issuer, and so does not fall with the original. So the holders of fallen roles are banned by name, but only once
-    /// the catalog has taken the fall.
+    /// the catalog has taken the fall. A sync bans them all, since it finishes the catalog's plain revocations.
     fn banned(&self, asked: &AppChange) -> BTreeMap<PublicKey, bool> {
         let mut banned = BTreeMap::from_iter(asked.banned().map(|key| (*key, asked.grants_fall)));
-        let is_asked = |given: &Given| given.issuer.is_some_and(|issuer| asked.keys.contains(&issuer));
+        let is_asked =
+            |given: &Given| asked.is_sync || given.issuer.is_some_and(|issuer| asked.keys.contains(&issuer));
         for key in self.catalog.app_given.keys().filter(|_| asked.is_revocation()) {
             let is_covered =
                 |role| self.standing(key).any(|one| one.role == role || one.role >= Role::Inviter.max(role));

@@ -174,9 +174,15 @@ impl App {
         }
     }
 
-    /// The second step. It must begin before the listings are read.
+    /// The second step. It must begin before the listings are read. A sync has no first step, so it records here the
+    /// bans of those whose roles have fallen. The namespaces get them even if the catalog does not take them.
     pub async fn sweep(&self, asked: &AppChange) -> Result<Sweep<'_>, AppError> {
-        Ok(Sweep::new(self, self.rights().await?, asked))
+        let mut rights = self.rights().await?;
+        if asked.is_sync && !rights.unrecorded(&self.key.public(), asked).is_empty() {
+            drop(self.record(asked).await?);
+            rights = self.rights().await?;
+        }
+        Ok(Sweep::new(self, rights, asked))
     }
 }
 

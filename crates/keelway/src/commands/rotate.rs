@@ -35,7 +35,7 @@ pub async fn hand_over(context: &Context, out: &mut Out, name: &str, handover: H
     tally.end(match has_catalog {
         true => "handed over",
         false => {
-            "handed over, and the catalog is left as it was. Repeat the command, or leave out --app to hand over the \
+            "handed over, and the catalog keeps its owners. Repeat the command, or leave out --app to hand over the \
              catalog alone. Only the key that owns a namespace can hand it over, and that key must read the catalog"
         }
     })?;

@@ -41,7 +41,7 @@ fn an_apps_rotation_leaves_the_catalog_until_each_lot_has_gone_and_can_be_repeat
         }
         _ => None,
     };
-    relayed(&shell, stall, |flags| names(&shell, &format!("{rotate} {flags}"), "left as it was"));
+    relayed(&shell, stall, |flags| names(&shell, &format!("{rotate} {flags}"), "keeps its owners"));
     assert_eq!(owned_by(&shell, "new"), [false, true, false]);
     shell.ok(&format!("{rotate}; {rotate}"));
     assert_eq!(owned_by(&shell, "new"), [true; 3]);
@@ -138,7 +138,7 @@ fn an_earlier_handover_to_the_same_key_does_not_pass_for_this_one() {
         assert_eq!(owned_by(&shell, "spare"), [true; 3]);
     }
     shell.ok("keelway ns rotate vase dev --key spare");
-    names(&shell, "keelway ns rotate house thief --app --key spare", "left as it was");
+    names(&shell, "keelway ns rotate house thief --app --key spare", "keeps its owners");
 }
 
 #[test]

@@ -252,3 +252,36 @@ fn a_grant_gives_back_no_role_that_was_withdrawn_after_its_call() {
     relayed(&shell, withdraw, |flags| shell.fails(5, &format!("keelway grant lot bob {flags}"), "withdrew"));
     assert!(!writes(&shell, "lot", "bob"));
 }
+
+#[test]
+fn a_role_that_falls_in_the_catalog_ends_in_its_lots() {
+    let shell = house("heir thief friend kept");
+    shell.ok("keelway ns set house --recovery heir; keelway app grant house thief kept --role admin");
+    shell.ok("keelway ns recover house heir --app --key heir; keelway ns create new --app house --key heir");
+    shell.ok("keelway app grant house kept --role admin --key heir; keelway grant new friend --key thief");
+    shell.ok("keelway revoke house dev --grants fall --key heir");
+    for lot in ["lot", "new"] {
+        assert_eq!(["thief", "friend", "kept"].map(|key| writes(&shell, lot, key)), [false, false, true]);
+    }
+    assert_ne!(shell.run("keelway app grant house thief --key heir").code, 0);
+    shell.ok("keelway app sync house --key heir");
+}
+
+#[test]
+fn a_ban_that_joint_owners_sign_reaches_the_lots_of_their_unmarked_catalog() {
+    let shell = house("partner cheat");
+    shell.ok("keelway ns create joint; keelway ns rotate joint dev partner --threshold 2");
+    shell.ok("keelway ns create vase --app joint --open");
+    shell.ok("keelway revoke joint cheat --ungranted --propose plan; keelway sign plan");
+    shell.ok("keelway sign plan --key partner; keelway submit plan");
+    assert!(!writes(&shell, "vase", "cheat"));
+}
+
+#[test]
+fn a_rotation_that_the_catalog_would_refuse_leaves_the_recovery_keys() {
+    let shell = house("heir banned");
+    shell.ok("keelway ns set house --recovery heir; keelway app revoke house banned --ungranted");
+    shell.exits(3, "keelway ns rotate house banned --app");
+    assert_ne!(shell.run("keelway ns rotate house heir --threshold 2 --app").code, 0);
+    shell.ok("keelway ns recover house heir --app --key heir");
+}

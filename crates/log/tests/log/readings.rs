@@ -14,13 +14,16 @@ fn set(setting: Setting) -> Action {
 fn only_a_change_of_the_same_kind_outdates_a_reading() {
     let (close, recovery) = (set(Setting::CloseAt(None)), set(Setting::Recovery(None)));
     let owners = Action::change(Change::SetOwners(Owners::one(public(OWNER))));
+    let copy_of = Some(Original::App { app: NsId::default(), era: 0, seq: 2 });
+    let copy = Change::Withdraw { roles: vec![Role::Writer], keys: keys(&[6]), copy_of };
     for (signer, meanwhile, outdates) in [
         (ADMIN, bid(), [false, false]),
         (ADMIN, grant(Role::Writer, &[6]), [false, false]),
         (ADMIN, withdraw(&[Role::Writer], &[6]), [false, false]),
         (ADMIN, set(Setting::App(None)), [false, false]),
         (ADMIN, set(Setting::CloseBy(None)), [true, false]),
-        (OWNER, withdraw(&[Role::Writer], &[6]), [false, true]),
+        (OWNER, withdraw(&[Role::Writer], &[6]), [false, false]),
+        (OWNER, Action::change(copy), [false, true]),
         (OWNER, set(Setting::App(None)), [false, true]),
         (OWNER, recovery.clone(), [false, true]),
         (OWNER, owners, [false, true]),
@@ -38,6 +41,19 @@ fn only_a_change_of_the_same_kind_outdates_a_reading() {
         assert_eq!([&close, &recovery].map(|one| is_held(0, later, one)), [false; 2]);
         assert_eq!([&close, &recovery].map(|one| is_held(1, later, one)), [true; 2]);
     }
+}
+
+#[test]
+fn a_withdrawal_that_names_a_reading_outdates_that_reading() {
+    let mut room = Room::new();
+    let order = Order::planned_from(Reading { era: 0, seq: room.must(&[OWNER], grant(Role::Writer, &[6])) });
+    let planned = |room: &mut Room| {
+        sign(Body { order: order.clone(), ..room.body(withdraw(&[Role::Writer], &[6])) }, &[OWNER])
+    };
+    let (first, second) = (planned(&mut room), planned(&mut room));
+    assert_eq!(room.log.holds_back(&second), None);
+    assert_eq!(room.offer(&first), Decision::Accept);
+    assert_eq!(room.log.holds_back(&second), Some(NotYet::NotEntitled));
 }
 
 #[test]
@@ -64,4 +80,6 @@ fn only_a_reader_is_told_that_a_namespace_is_no_catalog() {
         catalog.must(&[OWNER], set(Setting::App(None)));
         assert!(!is_told(&mut catalog, OWNER));
     }
+    room.must(&[OWNER], Action::change(Change::SetOwners(Owners::new(2, keys(&[OWNER, 7])))));
+    assert!(!is_told(&mut room, OWNER));
 }

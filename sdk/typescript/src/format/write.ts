@@ -340,7 +340,7 @@ function actionFits(action: Action, ns: string): boolean {
   );
 }
 
-function ownersFit({ threshold, keys }: Owners): boolean {
+export function ownersFit({ threshold, keys }: Owners): boolean {
   const reachable = threshold >= 1 && threshold <= keys.length;
   return reachable && within(keys, LIMITS.owners) && ascending(keys) && keys.every(isUsable);
 }
