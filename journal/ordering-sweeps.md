@@ -10,7 +10,7 @@ A paused sweep wrote a former recovery key back into up to 900 of 1,000 lots, a 
 1. **A plan follows from a lot and a catalog that were read in that order.** `Rights::missing` and `Rights::handing_over` are pure functions of the two. An older reading of the catalog may only decide that nothing is missing, so a sweep of settled lots asks nothing more.
 2. **A write names its reading of the lot,** in its nonce. The leader declines it after the owners' later change of owners, recovery keys or app, or a withdrawal by their sweep or handover. Bans name none, and grants already name the last withdrawal.
 3. **A later sweep always leaves such an entry,** even where the lot looks right. Each lot gets each withdrawal. It gets a named copy of the catalog's last change of recovery keys, once there has been an earlier one. A rotation writes the owners of a lot that has only had its creator.
-4. **After its writes, a sweep looks at the catalog again,** and plans again if that has moved.
+4. **After its writes, a sweep looks at the catalog again,** and plans again if that has since changed its owners, its recovery keys, or a key that the writes named.
 
 So if the catalog changes after a plan was made, the change's own sweep reaches the lot after that plan's reading. Either the planned write has landed and is corrected, or it never lands.
 

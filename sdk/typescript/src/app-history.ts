@@ -133,6 +133,22 @@ export class History {
     );
   }
 
+  /**
+   * Whether a catalog's entries after `place` may have undone these planned changes. Those about other keys are left
+   * to their own sweeps, or no sweep would end while the app goes on changing.
+   */
+  overtakes(place: Place, planned: Change[]): boolean {
+    const keysOf = (change: Change) => ("keys" in change ? change.keys : []);
+    const keys = new Set(planned.flatMap(keysOf));
+    const undoes = ({ write: { action }, settings }: Entry) =>
+      action.kind === "change" &&
+      ("owners" in action.change ||
+        settings.recovery !== undefined ||
+        keysOf(action.change).some((key) => keys.has(key)));
+    const later = this.entries.slice(this.entries.findLastIndex(({ seq }) => seq <= place.seq) + 1);
+    return this.place.era !== place.era || later.some(undoes);
+  }
+
   isOwner(key: string): boolean {
     return this.owners.keys.includes(key);
   }

@@ -211,9 +211,12 @@ export class App {
       const written = await sweeper.sendAll(ns, steps, lot);
       if (!written || (written.outcome === "refused" && written.reason === "deleted")) return;
       if (!mayBeOvertaken(written) || plansLeft-- === 0) savedIn(ns, written);
-      // A leader of 0.6.0 holds nothing back, and none holds back what only an admin has overtaken.
-      const planned = rights;
-      if (written.outcome === "saved" && !firstStage && (rights = await sweeper.rights()) === planned) return;
+      if (written.outcome === "saved") {
+        // A leader of 0.6.0 holds nothing back, and none holds back what only an admin has overtaken.
+        const present = await sweeper.rights();
+        if (present.catalog.overtakes(rights.catalog.place, changes)) rights = present;
+        else if (!firstStage) return;
+      }
       const before = lot.place.seq;
       lot = await sweeper.history(ns);
       if (lot.place.seq === before) savedIn(ns, written);

@@ -241,3 +241,21 @@ test("a rotation that the catalog would refuse leaves the recovery keys", async 
   await assert.rejects(app.rotate(heir!.public, { threshold: 2 }), WriteError);
   await bus.app(catalog, { key: heir }).recover(heir!.public);
 });
+
+test("a late withdrawal by a lot's admin is mended by its second look", async (t) => {
+  const [bus, [bidder, seller]] = [await client(t), await keys(2)];
+  const catalog = await bus.create(t.name);
+  const app = bus.app(catalog);
+  const lot = await app.create(`${t.name}/lot`);
+  await app.grant(bidder!.public);
+  await app.grant(owner.public, { role: "admin" });
+  saved(await bus.change(lot, { kind: "set_owners", owners: { threshold: 1, keys: [seller!.public] } }));
+  await paused(
+    t,
+    (slow) => slow.app(catalog).withdraw(bidder!.public),
+    (request) => writeIn(request)?.ns === lot,
+    false,
+    () => app.sync().then(() => app.grant(bidder!.public)),
+  );
+  saved(await bus.write(lot, "bid", { key: bidder }));
+});

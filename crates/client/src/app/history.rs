@@ -250,6 +250,19 @@ impl History {
             .any(|entry| matches!(entry.write.body.id, WriteId::Named { name, .. } if name == wanted))
     }
 
+    /// Whether a catalog's entries after `place` may have undone a plan that names these keys. Those about other keys
+    /// are left to their own sweeps, or no sweep would end while the app goes on changing.
+    pub fn overtakes(&self, (era, seq): Place, keys: &BTreeSet<PublicKey>) -> bool {
+        let later = self.entries[self.up_to(seq).len()..].iter();
+        let names = |listed: &[PublicKey]| listed.iter().any(|key| keys.contains(key));
+        let undoes = |change: &Change| match change {
+            Change::SetOwners(_) | Change::Recover(_) => true,
+            Change::AppGrant { keys, .. } => names(keys),
+            _ => change.recovery().is_some() || names(change.listed_keys()),
+        };
+        self.place().0 != era || later.flat_map(|entry| entry.write.body.action.changes()).any(undoes)
+    }
+
     /// The last policy entry up to this number.
     pub fn entry(&self, seq: Seq) -> Option<&Entry> {
         self.up_to(seq).last()

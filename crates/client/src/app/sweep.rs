@@ -286,6 +286,8 @@ impl<'a> Sweep<'a> {
             let first_stage =
                 plan.drafts.iter().position(|draft| draft.action.changes().iter().any(needs_new_plan));
             plan.drafts.truncate(first_stage.map_or(usize::MAX, |at| at + 1));
+            let changes = plan.drafts.iter().flat_map(|draft| draft.action.changes());
+            let keys = changes.flat_map(Change::listed_keys).copied().collect();
             let Some(written) = self.app.send_all(plan.drafts, Some(plan.reading)).await else {
                 return Ok(match plan.otherwise {
                     Swept::Settled => last.map_or(Swept::Settled, Swept::from),
@@ -294,11 +296,12 @@ impl<'a> Sweep<'a> {
             };
             rights = plan.rights;
             match written.outcome {
-                Outcome::Saved(_) if first_stage.is_some() => last = Some(written),
                 Outcome::Saved(_) => {
                     // A leader of 0.6.0 holds nothing back, and none holds back what only an admin has overtaken.
-                    let planned = std::mem::replace(&mut rights, self.present_rights().await?);
-                    if Arc::ptr_eq(&planned, &rights) {
+                    let present = self.present_rights().await?;
+                    if present.catalog.overtakes(rights.catalog.place(), &keys) {
+                        rights = present;
+                    } else if first_stage.is_none() {
                         return Ok(if let Swept::Skipped(_) = plan.otherwise {
                             plan.otherwise
                         } else {

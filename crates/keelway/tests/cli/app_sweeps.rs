@@ -285,3 +285,38 @@ fn a_rotation_that_the_catalog_would_refuse_leaves_the_recovery_keys() {
     assert_ne!(shell.run("keelway ns rotate house heir --threshold 2 --app").code, 0);
     shell.ok("keelway ns recover house heir --app --key heir");
 }
+
+#[test]
+fn a_late_withdrawal_by_a_lots_admin_is_mended_by_its_second_look() {
+    let shell = house("bidder seller");
+    shell.ok("keelway app grant house bidder; keelway app grant house dev --role admin");
+    shell.ok("keelway ns rotate lot seller");
+    let is_copy = write_that(|_, change| matches!(change, Change::Withdraw { copy_of: Some(_), .. }));
+    let regrant = || drop(shell.ok("keelway app sync house; keelway app grant house bidder"));
+    assert!(paused(&shell, "keelway app withdraw house bidder", is_copy, false, regrant));
+    assert!(writes(&shell, "lot", "bidder"));
+}
+
+#[test]
+fn a_sweep_leaves_later_changes_of_other_keys_to_their_own_sweeps() {
+    let shell = house("ann ben");
+    let is_copy = write_that(|_, change| matches!(change, Change::Grant { .. }));
+    let catalog = shell.ok("keelway ns create house");
+    let mut has_tried = false;
+    // Its change reaches the catalog, and no lot.
+    let stop_at_lots = |request: &Request| match request {
+        Request::Write { tag, write, .. } if write.body.ns.to_string() != catalog => {
+            has_tried = true;
+            Some(Reply::Declined { tag: *tag, why: Decline::NotYet(NotYet::DiskFull) })
+        }
+        _ => None,
+    };
+    let grant_ben = || {
+        drop(relayed(&shell, stop_at_lots, |flags| {
+            shell.run(&format!("keelway app grant house ben {flags}"))
+        }))
+    };
+    assert!(paused(&shell, "keelway app grant house ann", is_copy, false, grant_ben));
+    assert!(has_tried);
+    assert_eq!(["ann", "ben"].map(|key| writes(&shell, "lot", key)), [true, false]);
+}
