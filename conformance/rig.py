@@ -164,7 +164,11 @@ class Client:
         assert self.process.stdin
         assert self.process.stdout
         print(json.dumps(request, default=bytes.hex), file=self.process.stdin, flush=True)
-        return dict(json.loads(self.process.stdout.readline()))
+        answer = dict(json.loads(self.process.stdout.readline()))
+        # Only a gathered write's retry may lack one, and `test_gathered.py` says when.
+        if answer.get("outcome") == "saved" and "+" not in (request.get("id") or ""):
+            assert answer["receipt"], "a saved write has no receipt"
+        return answer
 
     def call(self, op: str, ns: str, key: Key | None = OWNER, **values: Any) -> Json:
         return self.send(op=op, ns=ns, **values, **({"seed": key.seed} if key else {}))

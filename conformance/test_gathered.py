@@ -85,6 +85,11 @@ def test_a_retry_gets_its_first_number_whatever_has_happened_since(
                     told = client.write(lot.ns, data, key, id=line.id)
                     assert fate(told) == (expected if is_shown or client is lot.client else unshown)
                     assert told["id"] == line.id
+                    first = line.seq - int(line.id.partition("+")[2] or 0)
+                    if told["outcome"] == "saved" and (
+                        "+" not in line.id or (key == OWNER and first >= floor)
+                    ):
+                        assert told["receipt"]
             asked = network.cli("fate", lot.ns, "--id", line.id, "--key", "shipper")
             if is_shown:
                 asked += network.cli("write", lot.ns, line.data.decode(), "--id", line.id, "--key", "shipper")

@@ -17,4 +17,4 @@ with Network() as net:
     fitting = [(order, one) for order, one in zip(orders, told) if CONTROL or one["id"].endswith("+1")]
     order, line = fitting[-1] if fitting else setup_failed("nothing was gathered")
     answer = net.run("write", lot, order, "--id", line["id"], "--key", "shipper")[1][0]
-finish(answer["seq"] != line["seq"], f"entry {line['seq']} is retried, and is told {answer['message']!r}")
+finish(answer["seq"] != line["seq"], f"entry {line['seq']} is retried, and is told {answer['reason'] or answer['seq']}")
