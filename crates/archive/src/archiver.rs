@@ -165,10 +165,15 @@ impl Archiver {
         for hole in &fillable {
             parts.extend(self.fill(hole.clone(), era, floor, &report).await?);
         }
-        if let Some(filled) = fillable.first() {
-            // A hole that lies wholly below the floor is of parts that may have been moved away.
+        let is_cut_at_floor = floor > first_owed && parts.iter().all(|part| part.first >= floor);
+        if !fillable.is_empty() || (is_cut_at_floor && self.keep.is_some()) {
+            // The oldest parts may have been moved away, but a hole after one that remains is a loss.
+            let is_loss = |hole: &RangeInclusive<Seq>| match fillable.first() {
+                Some(filled) => hole.end() + 1 >= *filled.start(),
+                None => hole.end() + 1 == floor && *hole.start() > first_owed,
+            };
             let left = holes(&self.store.parts_from(era, 0).await?, first_owed);
-            if let Some(hole) = left.iter().find(|hole| hole.end() + 1 >= *filled.start()) {
+            if let Some(hole) = left.into_iter().find(is_loss) {
                 return Err(Error::Overtaken { first: *hole.start(), last: *hole.end() });
             }
         }

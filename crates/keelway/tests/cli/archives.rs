@@ -96,9 +96,19 @@ fn a_run_that_can_fill_only_some_of_a_hole_says_so_and_trims_nothing() {
     shell.ok(&format!("rm {}; keelway ns trim lot --below 16", parts[1]));
     let said = shell.exits(6, &format!("{ARCHIVE} --keep 0B")).stderr;
     assert!(said.contains("entries 12 to 15 were trimmed"), "{said}");
+    shell.fails(6, &format!("{ARCHIVE} --keep 0B"), "entries 12 to 15 were trimmed");
     assert_eq!(shell.data("keelway read lot"), numbers(15..=30));
     shell.ok("keelway ns trim lot --below 32");
     assert_eq!(shell.data(&format!("{READ} --from 16")), numbers(15..=30));
+}
+
+#[test]
+fn the_parts_below_the_floor_may_be_moved_away() {
+    let (shell, parts) = three_parts();
+    shell.ok(&format!("{ARCHIVE} --keep 1B; rm {}", parts[..2].join(" ")));
+    shell.ok(&format!("{ARCHIVE} --keep 0B"));
+    assert!(shell.data("keelway read lot").is_empty());
+    assert_eq!(shell.data(&format!("{READ} --from 22")), numbers(21..=30));
 }
 
 #[test]
