@@ -154,7 +154,7 @@ export class Client {
   private constructor(
     private readonly options: Options,
     onStatus: (status: Status) => void,
-    outbox: Outbox | undefined,
+    private readonly outbox: Outbox | undefined,
   ) {
     this.network = options.network;
     const { urls, key, discover = true, stay = false } = options;
@@ -191,7 +191,9 @@ export class Client {
         throw new Error(`cannot connect: ${trouble}`);
       // If the local clock and the node disagree, `time()` is right only once a committee has settled it.
       await client.session.probing;
-      if (outbox) client.recovered = recover(client.session, outbox, left, timeoutMs);
+      const swept = (ns: string, writing: Promise<Written>, change: Change) =>
+        options.key ? client.swept(ns, writing, change, {}) : writing;
+      if (outbox) client.recovered = recover(client.session, outbox, left, timeoutMs, swept);
     } catch (error) {
       client.close();
       throw error;
@@ -414,7 +416,9 @@ export class Client {
     this.calls.note(this.id(ns), asked);
     if (this.id(ns) === this.network || !mayNeedSweep(asked, as.key.public)) return writing;
     const change = structuredClone(asked);
-    return writing.then((written) => sweepAfter(this, this.id(ns), change, as, written));
+    const call = writing.then((written) => sweepAfter(this, this.id(ns), change, as, written));
+    this.outbox?.holdFor(this.id(ns), call);
+    return call;
   }
 
   /** @internal As `change`, in one namespace even if that is a catalog. */

@@ -117,7 +117,9 @@ export class Parts {
 
   private settle(written: Written, kept: Kept | undefined): Written {
     if (kept) this.outbox?.told(written.outcome, written.write!, kept);
-    if (kept && written.outcome !== "unknown") this.outbox?.drop([kept]);
+    if (kept && written.outcome === "saved")
+      this.outbox?.dropChange(decode(Write, split(written.write!)[0]!).ns, kept);
+    else if (kept && written.outcome !== "unknown") this.outbox?.drop([kept]);
     return written;
   }
 }

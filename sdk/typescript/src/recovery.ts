@@ -2,6 +2,7 @@
 
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { batchIn, payloadsOf } from "./format/batch.js";
+import type { Change } from "./format/types.js";
 import { payloadOf, split } from "./format/write.js";
 import type { Written } from "./outcome.js";
 import type { Session } from "./session.js";
@@ -17,11 +18,13 @@ export interface Recovered {
   written: Promise<Written>;
 }
 
+/** `swept` follows a change with the sweep that its call would have made. */
 export function recover(
   { writes, parts }: Session,
   outbox: Outbox,
   all: Left[],
   timeoutMs: number,
+  swept: (ns: string, writing: Promise<Written>, change: Change) => Promise<Written>,
 ): Recovered[] {
   // Automatic IDs keep a writer's order by themselves. Names need its lane.
   const named = all.filter(({ entries }) => {
@@ -44,10 +47,11 @@ export function recover(
     const { ns, action } = entries.at(-1)!;
     const hasSpare = entries.length === 2 && isSettled && !holed.has(lane);
     const spare = hasSpare ? unpackSpare(entries[0], entries[1]!) : undefined;
-    const written =
+    const writing =
       entries.length > 2
         ? parts.submit(write, timeoutMs, kept)
         : writes.submit(split(write).at(-1)!, timeoutMs, { kept, lane: lanes.get(lane), spare });
+    const written = action.kind === "change" ? swept(ns, writing, action.change) : writing;
     const batch = batchIn(action);
     return { ns, data: payloadOf(action), ...(batch && { batch: payloadsOf(batch) }), written };
   });

@@ -80,6 +80,8 @@ export class Outbox {
   private readonly prefix: string;
   /** The places of the writes that ended `unknown` in this run, by identity and signing. */
   private readonly unknown = new Map<string, [Hash, Kept][]>();
+  /** The open calls that may sweep an app once their change is saved. Each resolves to whether its outcome is known. */
+  private readonly sweeps = new Map<string, Set<Promise<boolean>>>();
   /** Sorts after earlier runs, and differs from another tab's. */
   private readonly run = `${Date.now()}-${bytesToHex(crypto.getRandomValues(new Uint8Array(8)))}`;
 
@@ -152,6 +154,24 @@ export class Outbox {
       }
     };
     remove().catch(() => undefined);
+  }
+
+  /** Has the saved changes of `ns` stay until this call has an outcome, so that a restart finishes its sweep. */
+  holdFor(ns: string, call: Promise<Outcome>): void {
+    const open = this.sweeps.get(ns) ?? new Set();
+    const isKnown = call.then(
+      ({ outcome }) => outcome !== "unknown",
+      () => true,
+    );
+    this.sweeps.set(ns, open.add(isKnown));
+    void isKnown.then(() => open.delete(isKnown) && open.size === 0 && this.sweeps.delete(ns));
+  }
+
+  /** As `drop`, for a change that is saved in `ns`. */
+  dropChange(ns: string, kept: Kept): void {
+    const open = this.sweeps.get(ns);
+    if (!open) return this.drop([kept]);
+    void Promise.all(open).then((areKnown) => areKnown.every(Boolean) && this.drop([kept]));
   }
 
   /** The writes that earlier runs left, oldest first. */

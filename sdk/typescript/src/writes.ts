@@ -704,7 +704,8 @@ export class Writes {
       write.held = { outcome, receipt };
       if (outcome.seq > (lane.lastSaved?.seq ?? 0)) lane.lastSaved = { id: write.id!, seq: outcome.seq };
       for (let first; (first = lane.first)?.held;) {
-        if (first.kept) first.outbox?.drop([first.kept]);
+        if (first.kept && first.isData) first.outbox?.drop([first.kept]);
+        else if (first.kept) first.outbox?.dropChange(first.ns, first.kept);
         this.report(first, first.held.outcome, first.held.receipt);
       }
       return lane.flush();

@@ -6,6 +6,7 @@ import { History } from "../src/app-history.js";
 import { decode } from "../src/format/codec.js";
 import { Domain, hashing, toHex } from "../src/format/hash.js";
 import { type Change, Owners, type Request, Write } from "../src/format/types.js";
+import { memoryStore } from "./memory.js";
 import { client, gateway, owner } from "./network.js";
 
 const keys = (count: number) => Promise.all(Array.from({ length: count }, () => Key.generate()));
@@ -258,4 +259,29 @@ test("a late withdrawal by a lot's admin is mended by its second look", async (t
     () => app.sync().then(() => app.grant(bidder!.public)),
   );
   saved(await bus.write(lot, "bid", { key: bidder }));
+});
+
+test("a catalog's ban stays in the outbox until it has reached the lots", async (t) => {
+  t.mock.method(console, "warn", () => {});
+  const [bus, cheats] = [await client(t), await keys(2)];
+  const catalog = await bus.create(t.name);
+  const lot = await bus.app(catalog).create(`${t.name}/lot`);
+  // The first run ends before the catalog has the ban, and the second when it asks whether that is a catalog.
+  for (const [at, stop] of ["revoke", "trim"].entries()) {
+    const [values, cheat] = [new Map<string, Uint8Array>(), cheats[at]!];
+    saved(await bus.grant(lot, cheat.public));
+    const url = await gateway(t, {
+      request(request) {
+        if (changeIn(request)?.kind !== stop) return [request];
+        first.close();
+        return [];
+      },
+    });
+    const first = await client(t, { urls: [url], discover: false, store: memoryStore(values) });
+    assert.equal((await first.revoke(catalog, cheat.public)).outcome, "unknown");
+    const next = await client(t, { store: memoryStore(values) });
+    assert.equal((await Promise.all(next.recovered.map(({ written }) => written))).map(saved).length, 1);
+    assert.notEqual((await bus.write(lot, "bid", { key: cheat })).outcome, "saved");
+    while (values.size > 0) await sleep(10);
+  }
 });
