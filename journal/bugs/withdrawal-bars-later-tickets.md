@@ -5,7 +5,7 @@ State: fixed
 
 A model that tested 0.6.0 found it. After `ticket withdraw` on a machine whose clock was a year ahead, no ticket of that operator counted for the app, even under a new key. The roster took the withdrawal's date with no upper bound.
 
-A date that is over 10 minutes ahead of its entry now gives way to the entry's time, and the command says that the clock is wrong. That is the bound that tickets have. A key's withdrawal also no longer reaches what a later key signs, so a thief's ends with the change of key.
+A date that is over 10 minutes ahead of its entry is now [cut down](upgrade-revives-withdrawn-ticket.md), and the command says that the clock is wrong. That is the bound that tickets have. A key's withdrawal also no longer reaches what a later key signs, so a thief's ends with the change of key.
 Cutting the date down to 10 minutes was the first idea. It would still have barred the next ticket for that long.
 
 A node of 0.6.0 has stored the date, and has skipped each later withdrawal that it covered. So a node that finds such a date at its start reads the roster again. Until every node is upgraded, each leader goes by its own release.

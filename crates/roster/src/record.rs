@@ -10,6 +10,8 @@ use std::fmt;
 
 /// How far ahead of the network's time an operator may date a ticket or a withdrawal.
 pub const DATED_AHEAD_MS: u64 = 600_000;
+/// A clock that is set to a wrong time zone is ahead by less than this.
+const FAST_CLOCK_MS: u64 = 86_400_000;
 
 /// The payload of a data entry. New kinds go last.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,7 +35,7 @@ pub enum Record {
     /// From the stewards: every node must speak this version from now on.
     Version(Version),
     /// From an operator: it withdraws its tickets for the app `key`, or all that its former `key` signed, that are dated up to `through` or this entry's time,
-    /// whichever is later. A `through` that is over [`DATED_AHEAD_MS`] ahead counts for nothing, since it would bar later tickets.
+    /// whichever is later. A `through` that is over [`DATED_AHEAD_MS`] ahead is cut down, since it would bar later tickets.
     Withdrawal { key: PublicKey, through: Time },
     /// From the stewards: the operator `new` takes the place of `old`, with its name, nodes and tickets.
     OperatorKey { old: PublicKey, new: PublicKey },
@@ -106,7 +108,9 @@ impl Lasting {
         if let Record::Withdrawal { through, .. } = &mut said.record
             && said.time.plus_ms(DATED_AHEAD_MS) < *through
         {
-            *through = said.time;
+            // A clock that is only somewhat fast has dated tickets that count already.
+            let is_near = *through <= said.time.plus_ms(FAST_CLOCK_MS);
+            *through = said.time.plus_ms(if is_near { DATED_AHEAD_MS } else { 0 });
         }
         said.record.lasts().then_some(said)
     }

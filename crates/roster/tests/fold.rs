@@ -278,8 +278,10 @@ fn a_withdrawal_reaches_neither_far_ahead_nor_a_later_keys_tickets() {
     let (mut roster, app) = (opened_at(version::V0_6), key(20).public());
     let ticket =
         |signer, issued| Ticket::draft(app, Time(issued), Time(9)).signed(&key(signer), NsId::default());
-    append(&mut roster, ACME, Record::Withdrawal { key: app, through: Time(AHEAD + 1) }.action());
+    append(&mut roster, ACME, Record::Withdrawal { key: app, through: Time(1000 * AHEAD) }.action());
     assert!(roster.is_withdrawn(&ticket(ACME, 0)) && !roster.is_withdrawn(&ticket(ACME, 1)));
+    append(&mut roster, ACME, Record::Withdrawal { key: app, through: Time(AHEAD + 1) }.action());
+    assert!(roster.is_withdrawn(&ticket(ACME, AHEAD)) && !roster.is_withdrawn(&ticket(ACME, AHEAD + 1)));
     for named in [app, key(BOLT).public()] {
         append(&mut roster, ACME, Record::Withdrawal { key: named, through: Time(AHEAD) }.action());
     }
