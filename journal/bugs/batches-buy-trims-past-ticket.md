@@ -7,7 +7,7 @@ A model that tested 0.6.0 found it. An app with a ticket of 50 KB wrote batches 
 
 No quota stops a trim that drops data, and each data entry pays for one. A trim counts 320 bytes, and an entry of a batch can cost 4.
 
-In a namespace that has ever taken batches, a trim of under 64 entries that leaves some data is now taken only while its app holds at most twice its limit (`member/src/admission/trims.rs`). Such trims are also paced, since they count only once committed. The script's app ends at 100,047 bytes.
+In a namespace that has ever taken batches, a trim of under 64 entries that leaves some data is now taken only while its app holds at most twice its limit (`member/src/admission/trims.rs`), and [once a minute](shrunk-ticket-bars-large-trim.md) past that. Such trims are also paced, since they count only once committed. The script's app ends at 100,047 bytes.
 
 | Other option, not built | Why not |
 |---|---|
