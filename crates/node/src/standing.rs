@@ -48,15 +48,22 @@ impl Holders {
 
 impl Stand {
     /// If the room is full, the newest streams of the address that holds the most give way, for as long as it holds more
-    /// than this one would. Their clients are dropped.
+    /// than this one would. Otherwise a far larger stream of its own address does, since a reverse proxy's callers
+    /// share one. Their clients are dropped.
     pub fn take(account: &Arc<Account>, bytes: usize) -> Option<Self> {
         let mut all = account.budget().standing.0.lock();
         let wanted = bytes + all.addresses.get(&account.address()).map_or(0, |own| own.bytes);
         while all.bytes + bytes > ROOM_BYTES {
             let heaviest = all.addresses.iter().max_by_key(|(_, one)| one.bytes);
-            let (&address, holder) = heaviest.filter(|(_, one)| one.bytes > wanted)?;
-            let newest = *holder.streams.keys().next_back()?;
-            all.remove(address, newest)?.drop_client();
+            let (address, number) = match heaviest.filter(|(_, one)| one.bytes > wanted) {
+                Some((address, holder)) => (*address, *holder.streams.keys().next_back()?),
+                None => {
+                    let own = &all.addresses.get(&account.address())?.streams;
+                    let largest = own.iter().max_by_key(|(_, (_, held))| *held);
+                    (account.address(), *largest.filter(|(_, (_, held))| *held > 2 * bytes)?.0)
+                }
+            };
+            all.remove(address, number)?.drop_client();
         }
         (all.bytes, all.numbered) = (all.bytes + bytes, all.numbered + 1);
         let (number, own) = (all.numbered, all.addresses.entry(account.address()).or_default());
@@ -91,5 +98,8 @@ mod tests {
         assert_eq!(first.iter().position(is_dropped), Some(5));
         drop((first, second));
         assert_eq!((budget.bytes(), fill(1).len()), (0, 10));
+        let full = fill(1);
+        assert!(Stand::take(&budget.open_account_at([10, 0, 0, 1].into()), ROOM_BYTES / 100).is_some());
+        assert_eq!(full.iter().position(is_dropped), Some(9));
     }
 }
