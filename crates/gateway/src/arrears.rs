@@ -76,7 +76,8 @@ type Heir = (Session, NsId, PublicKey);
 /// The arrears of follows that were turned away for now, each until its client should have asked anew.
 #[derive(Default)]
 pub(crate) struct Bequests {
-    kept: BTreeMap<Heir, (Duration, Box<Arrears>)>,
+    /// A connection may follow a namespace more than once.
+    kept: BTreeMap<Heir, (Duration, Vec<Arrears>)>,
     by_age: VecDeque<(Duration, Heir)>,
 }
 
@@ -92,7 +93,9 @@ impl Bequests {
             && rule("gateway.arrears_outlast_a_decline")
         {
             (arrears.read_bytes, arrears.awaits_grant) = (None, true);
-            self.kept.insert(heir, (now + FILLED_WITHIN, arrears));
+            let (until, all) = self.kept.entry(heir).or_default();
+            *until = now + FILLED_WITHIN;
+            all.push(*arrears);
             self.by_age.push_back((now + FILLED_WITHIN, heir));
         }
     }
@@ -100,7 +103,7 @@ impl Bequests {
     /// `open` has just come.
     pub fn hand_to(&mut self, open: &mut Open, now: Duration) {
         self.thin(now);
-        open.arrears = Self::heir(open).and_then(|heir| self.kept.remove(&heir)).map(|(_, arrears)| arrears);
+        open.arrears = Self::heir(open).and_then(|heir| self.kept.get_mut(&heir)?.1.pop()).map(Box::new);
     }
 
     fn thin(&mut self, now: Duration) {
