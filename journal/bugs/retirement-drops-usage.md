@@ -5,6 +5,6 @@ State: fixed
 
 A model that tested 0.6.0 found it. The command asked the nodes in its gateway's address book, which soon drops a retired node. It then exited 0 with too small a total.
 
-It now takes the nodes from the roster. It names each retired one as missing and exits 4, and does the same if the roster cannot be read. It also asks the nodes that its gateway has not heard of, and no longer takes a new node at a retired one's address for the same node. The script is the test.
+It now takes the nodes from the roster. It names each retired one as missing, and exits 4 if the roster cannot be read. It also asks the nodes that its gateway has not heard of, and no longer takes a new node at a retired one's address for the same node. The script is the test.
 
-The counts themselves still go with the node, so `usage` exits 4 from a network's first retirement on. Handing them to another node would need a new message, would not serve a node that is retired because it is dead, and would count twice for those who bill by each node's growth.
+The counts themselves still go with the node. Handing them to another node would need a new message, would not serve a node that is retired because it is dead, and would count twice for those who bill by each node's growth.

@@ -28,6 +28,13 @@ pub struct Totals {
     pub missing: BTreeMap<String, String>,
 }
 
+impl Totals {
+    /// Whether another try may bring more. A retired node's counts never come.
+    pub fn may_grow(&self) -> bool {
+        self.missing.values().any(|why| why != GONE)
+    }
+}
+
 /// `token` is for the network's ID, by the app or an operator. Only the `roster` knows every node that has ever counted.
 pub async fn gather(
     client: &Client,

@@ -43,6 +43,6 @@ impl Args {
         for (node, why) in &totals.missing {
             print::note(format_args!("The totals lack the counts of {node}: {why}"));
         }
-        Ok(if totals.missing.is_empty() { Exit::Done } else { Exit::Unknown })
+        Ok(if totals.may_grow() { Exit::Unknown } else { Exit::Done })
     }
 }
