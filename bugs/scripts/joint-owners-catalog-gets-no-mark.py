@@ -24,4 +24,6 @@ with Network() as net:
     CONTROL or net.ok("sign", ban, "--key", "partner")
     code, out, why = net.text("submit", ban)
     bids = writes(net, lot, "cheat")
-finish(code == 0 and bids, f"`submit` exits {code} with {(out + why).strip()!r}; the revoked key's bid is saved: {bids}")
+finish(
+    code == 0 and bids, f"`submit` exits {code} with {(out + why).strip()!r}; the revoked key's bid is saved: {bids}"
+)

@@ -32,4 +32,7 @@ with Network() as net:
         runs = [net.text("app", "withdraw", house, "clerk", "--profile", "far") for _ in range(2)]
         stop.set(), server.join()
     is_in = writes(net, lot, "clerk")
-finish(is_in, f"`app withdraw` exits {[run[0] for run in runs]}, and the clerk still writes: {is_in}; it says {runs[-1][2][:170]!r}")
+finish(
+    is_in,
+    f"`app withdraw` exits {[run[0] for run in runs]}, and the clerk still writes: {is_in}; it says {runs[-1][2][:170]!r}",
+)

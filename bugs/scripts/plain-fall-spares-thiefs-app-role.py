@@ -23,4 +23,7 @@ with Network() as net:
     ban = net.text(*["app"] * CONTROL, "revoke", house, "me", "--grants", "fall", "--key", "heir")[0]
     sync = net.text("app", "sync", house, "--key", "heir")[0]
     held = [name for name, lot in lots.items() if answered(net, "grant", lot, "friend", "--key", "thief")]
-finish(bool(held) and ban == 0, f"the revocation exits {ban} and the sync {sync}; the thief is still an admin of the lots {held}")
+finish(
+    bool(held) and ban == 0,
+    f"the revocation exits {ban} and the sync {sync}; the thief is still an admin of the lots {held}",
+)

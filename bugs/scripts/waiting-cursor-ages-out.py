@@ -31,4 +31,6 @@ with Network() as net:
     net.ok("write", "lot", "wanted")
     runs.append(net.text(*job))
     got, failed = data_in(out), [why for code, _, why in runs if code]
-finish(bool(failed) or got != ["wanted"], f"the job got {got}, and {len(failed)} of {len(runs)} runs failed: {failed[-1:]}")
+finish(
+    bool(failed) or got != ["wanted"], f"the job got {got}, and {len(failed)} of {len(runs)} runs failed: {failed[-1:]}"
+)

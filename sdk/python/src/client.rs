@@ -336,7 +336,9 @@ impl Connection {
 
     fn receipt(&self, saved: &Saved, key: Option<&Key>) -> PyResult<Task> {
         let (written, access) = (saved.written.clone(), access(key, None)?);
-        self.0.ask(|client| async move { client.dated_receipt(&written, access).await.ok_or_else(crate::outcome::no_receipt) })
+        self.0.ask(|client| async move {
+            client.dated_receipt(&written, access).await.ok_or_else(crate::outcome::no_receipt)
+        })
     }
 
     fn rotate(
