@@ -6,17 +6,30 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
+| [New readers take a deputy's cover from all](arriving-readers-turn-off-cover.md) | `arriving-readers-turn-off-cover` |
+| [A bare majority with one damaged member calls a namespace absent](bare-majority-calls-namespace-absent.md) |  |
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
+| [A newcomer copies the loss of a named ID among forgotten ones](copy-lacks-a-named-id.md) |  |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves`, `roster-move-waits-for-first-joiner` |
+| [A former owner's shut resumption leaves no recovery key that can take over](former-owners-resume-bars-recovery-key.md) | `former-owners-resume-bars-recovery-key` |
 | [On a starved host, readers of a heavy namespace stay behind after a fault](heavy-readers-stay-behind.md) |  |
+| [A worker that does not follow is never told a soft close, if entries age out within the extension](job-is-never-told-close-of-brief-lot.md) | `job-is-never-told-close-of-brief-lot` |
+| [An entry can be both handled and a dead letter](lettered-entry-is-also-handled.md) | `lettered-entry-is-also-handled` |
+| [A lone write costs so much that quiet namespaces stall the auction](lone-write-costs-too-much.md) | `lone-write-costs-too-much` |
+| [A long history of policy stops other work](long-policy-stops-other-work.md) | `readers-of-ageing-lot-stop-cleaning`, `restart-after-moves-stops-cleaning`, `trims-make-waking-unbounded`, `trimmed-queue-bars-backup` |
+| [Replacing a node's key can stop a committee, or never end](old-and-new-keys-count-as-two.md) | `power-cut-in-rotate-key-stops-network`, `two-rotations-leave-no-spare`, `repeated-rotation-waits-for-ever`, `drained-node-loses-seat-to-new-key`, `rotation-ends-reinstalled-node` |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
+| [A new process cannot confirm a gathered write that it cannot read](restarted-shipper-cannot-retry-gathered-line.md) | `restarted-shipper-cannot-retry-gathered-line` |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
-| [Idle connections can shut out the proxy's health probes](idle-connections-shut-out-probes.md) |  |
 | [A stranger's calls slow `recover plan`](stranger-slows-a-plan.md) |  |
+| [A survivor's last writes are left out behind a change of owners](tail-ends-at-change-of-owners.md) |  |
+| [On a thin link, a worker loses its lease behind its own pages](thin-link-costs-worker-its-lease.md) | `thin-link-costs-worker-its-lease` |
+| [A run without its volume can still make a log's first trim](unmounted-run-makes-first-trim.md) | `unmounted-run-makes-first-trim` |
 | [A wave of writes to quiet namespaces takes a busy one's share](wave-takes-the-auctions-share.md) |  |
+| [Workers and archivers stop unattended](workers-stop-unattended.md) | `worker-sticks-to-standby`, `one-order-ends-every-postgres-worker`, `duplicate-order-ends-postgres-workers`, `statement-timeout-never-books-backlog`, `abandoned-delete-keeps-shares-for-ever`, `failed-workers-use-up-proxy`, `rejected-notice-spins-worker`, `dead-letter-outage-stops-all-lots`, `two-groups-trade-letters-for-ever`, `long-outage-ends-patient-archiver`, `archive-follow-ends-at-outage`, `long-retry-after-is-cut-short`, `python-drop-by-name-drops-nothing`, `drop-loses-to-earlier-add` |
 
 ## Open after a failed attempt
 
@@ -28,8 +41,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
+| [After a cut of 10 s, nothing moved for 6 s more](healed-site-returns-slowly.md) | `healed-site-returns-slowly` |
 | [Where log time is hours ahead, a trimmed log answers a client's first write `forgotten`](log-time-ahead-forgets-new-writes.md) |  |
+| [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
+| [One lost packet in a thousand capped a committee at 2 MB/s](slight-loss-caps-committee.md) | `slight-loss-caps-committee`, `heavy-loss-caps-committee` |
 
 ## Limits that no design can remove
 
@@ -43,7 +58,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A former steward can mislead a client that missed the change](former-steward-misleads-new-client.md) | `former-steward-misleads-new-client` |
 | [A lot that is made before a recovered group's first seek fails the group](new-lot-fails-recovered-group.md) | `new-lot-fails-recovered-group` |
 | [A very long invitation of 0.2.0 was read as one of 0.3.0](old-long-invitation.md) | `old-long-invitation`, `old-use-lost-at-upgrade`, `old-use-splits-members`, `old-use-via-0.3.0-stalls`, `old-use-split-by-0.3.0` |
-| [A recovery leaves out a survivor's last writes](recovery-omits-last-half-second.md) |  |
 | [Whoever carries a follow can keep it up](relay-keeps-readers-follow.md) | `relay-keeps-readers-follow` |
 | [A replaced committee can still save writes while an informed node is within reach](replaced-committee-saves-beside-informed-node.md) | `start-ignores-unknown-join-node`, `start-ignores-new-key` |
 
@@ -69,7 +83,9 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`Accept` and the WebSocket request were read more loosely than their standards say](accept-and-upgrade-unchecked.md) | `accept-and-upgrade-unchecked` |
 | [A group whose workers have another key never trims its log](admin-workers-never-trim-group.md) | `admin-workers-never-trim-group` |
 | [An admin's ban of a fallen admin missed later lots](admins-ban-of-fallen-admin-misses-later-lots.md) | `admins-ban-of-fallen-admin-misses-later-lots` |
+| [A trim by a group's admin keeps a returning member from catching up](admins-trim-stops-majority.md) | `admins-trim-stops-majority` |
 | [Two stalls had no advice that could be followed](advice-that-leads-nowhere.md) | `status-cites-missing-section` |
+| [A worker was never told of a soft close whose last data had aged out](aged-lot-is-never-told-closed.md) | `aged-lot-is-never-told-closed` |
 | [After a recovery, one `--grants after` in a catalog keeps every later ban from its lots](app-ban-fails-in-later-era.md) | `app-ban-fails-in-later-era` |
 | [An admin's listing did more than that admin could](app-ban-makes-admin-of-vault.md) | `app-ban-makes-admin-of-vault`, `revoked-admin-draws-bans-into-vault` |
 | [An SDK's ban was silent about trimmed listings](app-ban-misses-trimmed-listing.md) | `app-ban-misses-trimmed-listing` |
@@ -86,11 +102,14 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
 | [`apply` assumed what it could have asked](apply-says-begun-without-majority.md) | `apply-says-begun-without-majority`, `repeated-apply-needs-room-twice` |
 | [An app's mark makes a plain reader of its catalog skip every listing](apps-mark-hides-listings-from-plain-reader.md) | `apps-mark-hides-listings-from-plain-reader` |
+| [A read of an archive saved its first place without its era](archive-cursor-forgets-its-era.md) | `archive-cursor-forgets-its-era` |
 | [An archiver gives up on a slow bucket, and never on expired credentials](archive-gives-up-before-timeout.md) | `archive-gives-up-before-timeout`, `archive-stumbles-on-s3` |
 | [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
 | [A namespace that was recovered from an archive had no limit](archive-lacks-tickets.md) | `archive-lacks-tickets` |
+| [An archiver stored nothing of a busy namespace whose entries age out](archive-never-starts-on-ageing-log.md) | `archive-never-starts-on-ageing-log` |
 | [After a recovery, an archive gives the lost entries again](archive-repeats-lost-entries.md) | `archive-repeats-lost-entries` |
 | [After a recovery, `archive --keep` trims entries that it has not archived](archive-trims-recovered-entries.md) | `archive-trims-recovered-entries` |
+| [An archiver filled some of a hole, and said nothing of the rest](archiver-trims-past-half-filled-hole.md) | `archiver-trims-past-half-filled-hole` |
 | [`--arrive` served old copies if it was left in a start command](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
 | [The example auction's page said untrue things about bids and stalls](auction-misleads-in-a-stall.md) |  |
 | [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
@@ -115,6 +134,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A parent was copied onto a lost child's entries when its offer was too long to list the children](bare-offer-spares-a-lost-child.md) |  |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
 | [A leader rejects its own batch](batch-behind-unseen-entry.md) |  |
+| [Short entries of batches bought trims far past a ticket](batches-buy-trims-past-ticket.md) | `batches-buy-trims-past-ticket` |
 | [A leader that gave way for its thin link went on serving gateways](benched-leader-keeps-gateways.md) |  |
 | [One bidder used up an app's ticket for good](bidder-burns-quota.md) | `bidder-burns-quota` |
 | [The example's bidder never signed up again](bidder-stays-out-after-recovery.md) |  |
@@ -126,17 +146,20 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Buffers escape the budget for clients, and the budget turns on the wrong clients](buffers-pass-budget.md) |  |
 | [A container with a slow disk lost its lock while it ran, and erased another's cursor](busy-container-loses-lock.md) | `busy-container-loses-lock` |
 | [A busy container took a lock whose holder was alive](busy-container-takes-live-lock.md) | `busy-container-takes-live-lock` |
+| [A gateway that always had a write out stopped watching its member](busy-gateway-misses-silent-member.md) | `busy-gateway-misses-silent-member` |
 | [Entries that had aged out were served for up to 47 s](busy-retentions-run-late.md) | `busy-retentions-run-late` |
 | [In a busy namespace, `ns set` undid another command's placement](busy-set-undoes-placement.md) |  |
 | [A move that was called off went on](called-off-move-goes-on.md) | `called-off-move-goes-on`, `follower-misses-held-move`, `called-off-move-returns-with-its-leader` |
 | [After one cancelled wait, a Python watch's loop ended as if the lot had closed](cancelled-watch-ends-while-open.md) | `cancelled-watch-ends-while-open` |
 | [A ban from Python or the proxy missed an app's existing lots](catalog-ban-misses-existing-lots.md) | `catalog-ban-misses-existing-lots` |
 | [An inviter of the catalog banned the app's admin](catalog-inviter-bans-apps-admin.md) | `catalog-inviter-bans-apps-admin` |
+| [A trim of the catalog ended a running worker, despite `--skip-trimmed`](catalog-trim-ends-skipping-worker.md) | `catalog-trim-ends-skipping-worker` |
 | [A catalog's writer drew the owner's private namespace into the app](catalog-writer-captures-private-namespace.md) | `catalog-writer-captures-private-namespace`, `catalog-writer-gains-vault` |
 | [A catalog's writer sends the owner's private namespace to the app's sink](catalog-writer-pipes-private-namespace.md) | `catalog-writer-pipes-private-namespace` |
 | [A catalog's row in `keelway_places` makes every later trim fail](catalogs-row-fails-every-later-trim.md) | `catalogs-row-fails-every-later-trim` |
 | [Readers that caught up together took gigabytes](catching-up-readers-fill-memory.md) | `catching-up-readers-fill-memory` |
 | [A member that caught up past a trim counted too little for the app](caught-up-member-counts-less.md) |  |
+| [A live reader whose follow was turned away for now missed the entries before its revocation](challenge-hides-last-entries.md) | `challenge-hides-last-entries` |
 | [TypeScript kept a node that froze between a page and its charter](charter-wait-keeps-frozen-node.md) |  |
 | [A gateway that passed on entries kept a TypeScript client whose write it swallowed](chatty-gateway-keeps-typescript.md) | `chatty-gateway-keeps-typescript` |
 | [A living child was copied onto the entries of another history](child-copied-onto-lost-entries.md) |  |
@@ -146,8 +169,10 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A majority that restarted with fast clocks took log time ahead for good](clock-jump.md) | `clock-jump` |
 | [A `--close-at` that follows a first `--extend` ignored the last bid](close-at-after-extend-ignores-last-bid.md) | `close-at-after-extend-ignores-last-bid` |
 | [Closing a Python worker raised an error if it was loading its places](close-during-places-raises.md) |  |
+| [PostgreSQL's triggers settled a lot before its last orders](close-row-comes-before-last-orders.md) | `close-row-comes-before-last-orders` |
 | [TypeScript's outbox and store lost writes and cursors](close-skips-outbox.md) | `close-skips-outbox`, `resigning-empties-outbox`, `full-disk-truncates-store` |
 | [A call that met the end of its client could wait for ever](close-strands-a-call.md) |  |
+| [A TypeScript reader of an app that was closed in `onError` skipped other lots' entries](closing-in-on-error-skips-entries.md) | `closing-in-on-error-skips-entries` |
 | [`app revoke` exited 0 though a trim hid lots from it](command-line-ban-misses-trimmed-listing.md) |  |
 | [Named writes with `expect_seq` hold up every caller of a proxy](conditional-writes-hold-up-proxy.md) | `conditional-writes-hold-up-proxy` |
 | [`pipe` never books a backlog in a slow table if it cannot have a second connection](connection-limit-stops-slow-table.md) | `connection-limit-stops-slow-table` |
@@ -162,6 +187,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Copies elected each other when a present leader stepped down](copies-elect-each-other-after-a-leader.md) |  |
 | [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
 | [A first `--extend` that is corrected or taken back still kept the lot open](corrected-extend-keeps-lot-open.md) | `corrected-extend-keeps-lot-open` |
+| [A backup after a power cut could export nothing that new members had certified](crash-backup-lacks-last-move.md) | `crash-backup-lacks-last-move` |
 | [A node in a crash loop fired no alert](crash-loop-fires-no-alert.md) |  |
 | [A crash loses up to five seconds of certified heads](crash-loses-certified-heads.md) | `crash-loses-certified-heads` |
 | [A spare that crashed while it was copying stopped all later repairs](crashed-spare-never-repairs.md) | `crashed-spare-never-repairs` |
@@ -176,10 +202,12 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A cursor passed entries that only reached a pipe](cursor-passes-dead-consumer.md) | `cursor-passes-dead-consumer` |
 | [`--arrive` passes a copy whose archive is cut, and the move then deletes the last copy](cut-archive-arrives.md) | `cut-archive-arrives` |
 | [A batch that a recovery had cut short still counted as saved](cut-batch-counts-as-saved.md) |  |
+| [A reader got the start of a cut batch twice](cut-batch-is-delivered-twice.md) | `cut-batch-is-delivered-twice` |
 | [A lot whose name ended in half an emoji was missed by bans](cut-emoji-hides-lot-from-bans.md) | `cut-emoji-hides-lot-from-bans` |
 | [An HTTP answer that was cut short paired its `next` with the `era` of entries that it did not send](cut-page-names-wrong-era.md) | `cut-page-names-wrong-era` |
 | [The nightly job replaces a sound backup with a damaged one that gives nothing back](damaged-backup-replaces-sound-one.md) | `damaged-backup-replaces-sound-one` |
 | [The test of a damaged disk failed now and then](damaged-disk-test.md) |  |
+| [A damaged copy in the outbox had a saved write refused](damaged-outbox-refuses-saved-write.md) | `damaged-outbox-refuses-saved-write` |
 | [A following `pipe` exits if PostgreSQL comes back before the nodes](database-back-first-ends-follower.md) | `database-back-first-ends-follower` |
 | [One restart of PostgreSQL ends every following worker](database-restart-ends-all-workers.md) | `database-restart-ends-all-workers` |
 | [A database that is restored under a running `pipe` lacks entries for good](database-rollback-leaves-gap.md) | `database-rollback-leaves-gap` |
@@ -190,6 +218,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
 | [`ns closing` and the SDKs said that a deleted lot was open](deleted-lot-reads-open.md) | `deleted-lot-reads-open` |
 | [After a recovery, a deleted lot was frozen for ever, and every read of its app failed](deleted-lot-stays-frozen.md) | `deleted-lot-stays-frozen` |
+| [No admin could ban a demoted admin from an app](demoted-admin-escapes-app-ban.md) | `demoted-admin-escapes-app-ban` |
 | [After root runs `node depart`, the node's own user cannot start the copy](departure-by-root-bars-arrival.md) | `departure-by-root-bars-arrival` |
 | [`keelway dev` could not reopen a network with a retired node](dev-after-retire.md) | `dev-after-retire` |
 | [A test's ports were taken while its nodes were down](dev-ports-taken.md) |  |
@@ -207,6 +236,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A plan that was only signed freezes a whole committee, once its new members lose their disks](dropped-plan-freezes-whole-committee.md) | `dropped-plan-loses-saved-writes` |
 | [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
 | [A backup from before a recovery fills no gap, so one old bad byte costs the whole later era](earlier-era-fills-no-gap.md) | `earlier-era-fills-no-gap` |
+| [A grant that was called first undid a later withdrawal](earlier-grant-undoes-withdrawal.md) | `earlier-grant-undoes-withdrawal` |
 | [A repeated `ns rotate --app` succeeds on the word of an earlier rotation](earlier-rotation-hides-missed-lot.md) | `earlier-rotation-hides-missed-lot` |
 | [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
 | [A term was led twice when the restored members held nothing of the committee](empty-copies-make-no-leap.md) |  |
@@ -214,6 +244,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [One member's backup revived a move that a restore had undone](empty-votes-revive-a-lost-move.md) |  |
 | [TypeScript's connect failed at once with a very long time-out](endless-timeout-fails-at-once.md) | `endless-timeout-fails-at-once` |
 | [TypeScript stored a write that names a number only after its node had named the era](era-question-delays-outbox.md) | `era-question-delays-outbox` |
+| [Idle streams of many namespaces were charged nothing](event-streams-pass-budget.md) | `event-streams-pass-budget` |
 | [The example placed a bid that it had said would lapse](example-places-lapsed-bid.md) |  |
 | [A follow got private entries after its token had expired](expired-follow-gets-entries.md) | `expired-follow-gets-entries` |
 | [`export` gave up while a large lot was trimmed steadily](export-fails-under-steady-trims.md) | `export-fails-under-steady-trims` |
@@ -240,11 +271,13 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`fate` said "never will be" of a saved change that a former owner had signed](fate-denies-former-owners-change.md) | `fate-denies-former-owners-change` |
 | [`fate` denied a saved proposal to a key that had not signed it](fate-denies-others-proposal.md) | `fate-denies-second-signer` |
 | [`fate --signer` said "never" of a write that a frozen log may have lost](fate-expires-write-of-frozen-log.md) |  |
+| [`fate` gave another entry's number for a batch that a trim had cut](fate-misnumbers-trimmed-batch.md) | `fate-misnumbers-trimmed-batch` |
 | [`fate` said "saved" of a proposal that had stopped half way](fate-of-half-a-proposal.md) | `fate-of-half-a-proposal` |
 | [`fate` denied saved writes](fate-signer-after-trim.md) | `fate-signer-after-trim`, `fate-never-of-owners-write`, `fate-says-not-so-far-during-trim` |
 | [A fifth issuer's grant was saved, and recorded nothing](fifth-grant-records-nothing.md) |  |
 | [A follower's fills outlast a revocation or a trim](fills-outlast-rights.md) | `fills-outlast-rights` |
 | [A lot's first bidder could shut out the app's guests](first-bid-shuts-out-apps-guests.md) | `first-bid-shuts-out-apps-guests` |
+| [A first extension overwrote another admin's closing time](first-extend-undoes-racing-close-at.md) | `first-extend-undoes-racing-close-at` |
 | [A new client's first pages buried the charter that they needed](first-pages-bury-their-charter.md) | `first-pages-bury-their-charter`, `python-pages-bury-their-charter` |
 | [As a container's first process, commands crashed on SIGTERM or ignored it](first-process-crashes-on-stop.md) | `first-process-crashes-on-stop` |
 | [A former member erased the last copy as soon as it started](first-step-erases-last-copy.md) | `first-step-erases-last-copy` |
@@ -261,6 +294,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [An ordered writer that was cut off for hours skips a line of a trimmed log](forgotten-predecessor-lets-writer-skip.md) | `forgotten-predecessor-lets-writer-skip` |
 | [Python dropped writes that a call had taken, or exited 0 after they failed](forkserver-drops-writes.md) | `forkserver-drops-writes`, `async-write-not-taken` |
 | [An app's former owner stays an admin of every seller's lot](former-house-key-keeps-sellers-lots.md) | `former-house-key-keeps-sellers-lots` |
+| [An app's former owner kept its roles and its recovery key](former-owner-stays-inviter.md) | `former-owner-stays-inviter` |
 | [A former steward could make a reader undo saved entries](former-steward-misleads-client.md) | `former-steward-misleads-client` |
 | [A node that stopped over damage started again, and passed for healthy](found-damage-forgotten.md) | `found-damage-forgotten` |
 | [Disks that turn up after a recovery revive the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
@@ -274,6 +308,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A nearly full member and one that was changing its key passed the lead back and forth](full-and-leaving-members-pass-the-lead.md) |  |
 | [A birth was never certified](full-leader-hides-child.md) | `full-leader-hides-child`, `catch-up-refused-for-ever` |
 | [Data got `disk_full` for 37 s after a majority had room](full-leader-outstays-room.md) | `full-leader-outstays-room` |
+| [A thin link passed for a lossy one, and got 16 connections](full-link-gets-more-connections.md) | `full-link-gets-more-connections` |
 | [One slow round trip is taken for distance](full-link-moves-the-lead-once.md) |  |
 | [A member whose disk filled under load kept deleted payloads](full-member-keeps-deleted-payloads.md) | `full-member-keeps-deleted-payloads` |
 | [A full member kept changes of policy that a restore had lost](full-member-keeps-lost-policy.md) |  |
@@ -289,6 +324,8 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A gateway waited a whole review to find the roster's new leader](gateway-asks-nobody-after-newcomer.md) |  |
 | [After a restore, a node kept a roster that the network had lost](gateway-keeps-lost-roster.md) | `gateway-keeps-lost-roster` |
 | [A gateway refunded a session more than it had charged](gateway-refunds-too-much.md) |  |
+| [A gathered write could not be retried after a trim, or by a key that cannot read](gathered-write-forgotten-at-once.md) | `gathered-write-forgotten-at-once` |
+| [A gathered write was turned away for its batch's reason](gathered-write-gets-batchs-decline.md) | `gathered-write-gets-batchs-decline` |
 | [A number from `ns show`, or from a read that starts at a number, is signed for era 0](given-number-is-other-era.md) | `given-number-is-other-era` |
 | [Nodes that go back to 0.5.0 start, and then call their sound folders damaged](going-back-calls-folders-damaged.md) | `going-back-calls-folders-damaged` |
 | [An app's grant reached a new lot before its bans](grant-outruns-bans-of-new-lot.md) | `grant-outruns-bans-of-new-lot` |
@@ -304,18 +341,25 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Trims that wait for a copy keep the cleaner spinning](held-trims-spin-the-cleaner.md) |  |
 | [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `repair-loses-the-pin` |
 | [A name of 64 hexadecimal digits wrote into another namespace](hex-name-writes-elsewhere.md) | `hex-name-writes-elsewhere` |
+| [An honest member sent a page with more entries than a reader takes](honest-member-sends-page-nobody-can-open.md) | `honest-member-sends-page-nobody-can-open` |
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
 | [HTTP's `diverged` lacked the lineage](http-diverged-lacks-lineage.md) |  |
 | [An HTTP reader that waited for a later entry got `broken_promise` when it passed `era`](http-era-breaks-waiting.md) | `http-era-breaks-waiting` |
 | [Floods over HTTP escape the shares that hold on a socket](http-forger-is-not-slowed.md) | `http-forger-is-not-slowed`, `streams-after-recovery-shut-out-readers` |
 | [An HTTP reader of large entries got nothing through a slow gateway](http-large-entries-starve.md) | `http-large-entries-starve` |
 | [HTTP never answered `predecessor_missing`](http-predecessor-missing.md) | `http-predecessor-missing` |
+| [A client is moved to a hub of another committee's operator](hub-of-another-committees-operator.md) | `hub-of-another-committees-operator` |
 | [One `--seek` makes Rust's and TypeScript's workers hold the same shares](huge-seek-splits-group.md) | `huge-seek-splits-group` |
+| [Idle connections can shut out the proxy's health probes](idle-connections-shut-out-probes.md) |  |
+| [Silent connections shut the proxy to all new callers](idle-connections-shut-the-proxy.md) | `idle-connections-shut-the-proxy` |
 | [The settling example did not notice a restore while no bid came](idle-example-misses-restore.md) |  |
+| [Some dozens of streams shut `/v1/events` to their whole address](idle-streams-shut-out-event-streams.md) | `idle-streams-shut-out-event-streams` |
+| [Silent watchers made every live page cost a look-up for each of them](idle-watchers-slow-all-writes.md) | `idle-watchers-slow-all-writes` |
 | [`node init` saved flags that the node could not run on](init-saves-useless-flags.md) | `old-log-level-stops-node` |
 | [A node that advertised an IPv6 address listened only on IPv4](ipv6-address-ipv4-listener.md) | `ipv6-address-ipv4-listener` |
 | [The certificate's alert missed an issuer that expires first](issuer-expires-unseen.md) |  |
 | [No ban reached a seller's lot if the catalog needed several signatures](joint-catalog-bans-miss-sellers.md) |  |
+| [A ban that joint owners signed reached no lot](joint-owners-catalog-gets-no-mark.md) | `joint-owners-catalog-gets-no-mark` |
 | [A rotation to joint owners leaves the former key overseeing every seller's lot](joint-owners-leave-former-overseer.md) | `joint-owners-leave-former-overseer` |
 | [The simulated stewards took a move for over before its end was certified](judge-ends-move-too-early.md) |  |
 | [The simulator's judge excused false accusations and false losses after a decree](judge-excused-false-liars.md) |  |
@@ -346,11 +390,13 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A late retry of a rotation hands a seller's lot to a key that has been replaced](late-retry-hands-lot-to-former-owner.md) | `late-retry-hands-lot-to-former-owner` |
 | [A commit that arrives late moves a group's place back](late-save-rewinds-group.md) | `late-save-rewinds-group` |
 | [A first extension that came late dated the close before the last bid](late-setting-dates-close-before-last-bid.md) | `late-setting-dates-close-before-last-bid` |
+| [A sweep's second look came too seldom after a withdrawal, and too often after a grant](late-withdrawal-skips-second-look.md) | `late-withdrawal-skips-second-look`, `sweeps-chase-steady-grants` |
 | [A late answer from a witness cost two members their floor](late-witness-loses-floor.md) |  |
 | [A worker without `--follow` ends though lots from before its start are unread](late-worker-misses-new-lots.md) | `late-worker-misses-new-lots` |
 | [A later voter's signature made an honest certificate false](later-voter-spoils-certificate.md) |  |
 | [A busy committee's lead passed back and forth without end](lead-chases-writers.md) |  |
 | [A full link was taken for distance](lead-circles-under-load.md) | `lead-circles-under-load` |
+| [`--leave-behind` counts on a node that may stop](leave-behind-ignores-ok-to-stop.md) | `leave-behind-ignores-ok-to-stop` |
 | [A former member still erases the last copy at its start, if it has left the parent committee too](leaving-parent-erases-last-copy.md) | `leaving-parent-erases-last-copy` |
 | [Folders that were left on old hosts formed a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork`, `unheard-old-folders-fork` |
 | [A guest's second line could be told `not_writer`](lines-lose-their-invitation.md) |  |
@@ -378,6 +424,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Confirmed backups of an undone history went on beside the present one](lost-history-goes-on-beside-the-present.md) | `crash-backup-passes-over-objection`, `lost-backup-brings-lost-child` |
 | [A recovery needed the key of a node that the roster listed](lost-keys-bar-recovery.md) | `lost-keys-bar-recovery` |
 | [A catalog's place from a lost era hides a trimmed listing](lost-mark-hides-trimmed-listing.md) | `lost-mark-hides-trimmed-listing` |
+| [An unmounted volume left a hole in an archive](lost-mount-leaves-hole-in-archive.md) | `lost-mount-leaves-hole-in-archive` |
 | [A plan waits for a retired node by a name that `--lost` takes for its living replacement](lost-name-takes-the-replacement.md) | `lost-name-takes-the-replacement` |
 | [A lost node returns with an earlier decree of a higher era, and stops the present one](lost-node-brings-higher-era.md) | `lost-node-brings-higher-era` |
 | [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
@@ -395,11 +442,14 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A lot that is down when a group begins hides a later trim](lot-down-at-start-hides-later-trim.md) | `lot-down-at-start-hides-later-trim` |
 | [A group is not told of a lot that a recovery lost and the app made again](lot-made-again-rewinds-group.md) | `lot-made-again-rewinds-group` |
 | [A bidder that a lot has granted can shut out the app's guests](lots-own-bidder-shuts-out-guests.md) | `lots-own-bidder-shuts-out-guests` |
+| [A lot's own withdrawals starved the app's](lots-withdrawals-starve-app-withdraw.md) | `lots-withdrawals-starve-app-withdraw` |
 | [A node could have searched for a key that got another gateway's answers](manifest-names-too-short.md) |  |
 | [One connection's follows froze a node](many-follows-freeze-node.md) | `many-follows-freeze-node` |
 | [A client with very many follows never resumed](many-follows-never-resume.md) | `many-follows-never-resume`, `dead-committee-holds-up-list` |
 | [Thousands of lost committees did not fit in one decree](many-lost-committees-bar-recovery.md) | `many-lost-committees-bar-recovery` |
 | [A reader of many namespaces passed the memory budget](many-lots-pass-budget.md) | `many-lots-pass-budget` |
+| [A stream of several namespaces missed entries that were written after it opened](many-namespace-stream-starts-late.md) | `many-namespace-stream-starts-late` |
+| [A leave that outgrows a message stops every catch-up of its committee](many-retentions-bar-catch-up.md) | `many-retentions-bar-catch-up`, `large-first-policies-bar-catch-up` |
 | [Many retentions made every retention late](many-retentions-run-late.md) | `many-retentions-run-late` |
 | [A member on a thin link never caught up, if its committees had different leaders](many-sources-restart-copies.md) | `many-sources-restart-copies` |
 | [`may-write` says yes in a frozen namespace](may-write-ignores-freeze.md) | `may-write-ignores-freeze` |
@@ -421,6 +471,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A member at a new address never caught up](new-address-deadlocks-committee.md) | `new-address-deadlocks-committee` |
 | [A gateway that started first never learned the others' new addresses](new-addresses-strand-gateway.md) | `new-addresses-strand-gateway` |
 | [A running client never learned of a new certificate authority, and its follow said nothing](new-authority-strands-follow.md) | `new-authority-strands-follow` |
+| [A node judges by a roster that it has not read yet](new-disk-calls-network-outdated.md) | `new-disk-calls-network-outdated` |
 | [A full node that got a larger disk did not get its seats back](new-disk-loses-seats-to-one-site.md) | `new-disk-loses-seats-to-one-site` |
 | [A joined node with a new disk never got its seats back](new-disk-never-replaced.md) | `new-disk-never-replaced` |
 | [An outsider on a new disk stalls the roster's cold start, and `status` says to start it](new-disk-outsider-stalls-cold-start.md) | `new-disk-outsider-stalls-cold-start` |
@@ -429,9 +480,13 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A member with a new key and a nearly full one passed the lead back and forth](new-key-and-full-member-pass-the-lead.md) |  |
 | [A move whose leader changed early was finished without its pin](new-leader-moves-unpinned.md) | `move-loses-pin-at-restart` |
 | [Each new leader gave every key its whole amount again](new-leader-renews-rates.md) |  |
+| [A lot that was being created got an owner who had been removed](new-lot-keeps-removed-owner.md) | `new-lot-keeps-removed-owner` |
+| [A ticket of an operator's new key does not replace its earlier one](new-operator-key-replaces-no-ticket.md) | `new-operator-key-replaces-no-ticket` |
 | [Loosening a rate locked a key out for hours](new-rate-locks-out-rested-key.md) | `new-rate-locks-out-rested-key` |
 | [A newcomer whose backup held a lost child took a namespace from the whole network](newcomer-with-lost-child-strands-namespace.md) | `crash-backup-passes-over-objection` |
+| [Short requests for the newest entry made a node copy it without bound](newest-requests-swell-node.md) | `newest-requests-swell-node` |
 | [Cursors from before the first entry were wrong](next-cursor-has-no-root.md) | `next-cursor-has-no-root`, `future-start-false-alarm`, `earliest-cursor-trimmed`, `earliest-follow-fails-on-trim` |
+| [A group that began with the next entries got an old close, and missed a new one](next-group-gets-wrong-closes.md) | `next-group-gets-wrong-closes` |
 | [A follow from `next` that waited for its namespace missed the first bids](next-with-wait-skips-first-bids.md) | `next-with-wait-skips-first-bids` |
 | [One bad byte in a survivor's last seconds loses later writes, though another backup holds that entry](no-backup-fills-bad-tail.md) | `no-backup-fills-bad-tail` |
 | [A disk with no inodes left stopped the node, and `doctor` called it fine](no-inodes-looks-roomy.md) | `no-inodes-looks-roomy` |
@@ -458,6 +513,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [An old proposal closed a lot at once](old-proposal-closes-lot-at-once.md) | `old-proposal-closes-lot-at-once` |
 | [A setting that 0.2.0 accepted barred every new member of the roster's committee](old-roster-setting-bars-members.md) | `old-roster-setting-bars-members` |
 | [Repeating an old trim after a recovery dropped writes that the new era saved](old-trim-drops-new-era.md) | `old-trim-drops-new-era` |
+| [One bad line made dead letters of all that were gathered with it](one-bad-order-buries-gathered-ones.md) | `one-bad-order-buries-gathered-ones` |
 | [One character that the database cannot hold stops the booking of every lot](one-character-stops-postgres-sink.md) | `one-character-stops-postgres-sink` |
 | [One gateway could end a client's follows as `diverged`](one-gateway-says-diverged.md) | `one-gateway-says-diverged` |
 | [One anonymous GET aborted any node](one-get-aborts-node.md) | `one-get-aborts-node` |
@@ -473,18 +529,23 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [An idle ordered writer went on past writes that a recovery had lost](ordered-writer-passes-lost-writes.md) |  |
 | [Entries of `clients.origins` that could never match were taken in silence](origin-typo-shuts-out-page.md) | `origin-typo-shuts-out-page` |
 | [A read with only a token never timed out beside other reads](other-pages-hide-doubt.md) |  |
+| [Other content under a gathered write's ID was told `saved`](other-payload-under-gathered-id-is-saved.md) | `other-payload-under-gathered-id-is-saved` |
 | [Nodes were slow to read a recovered roster after a long outage](outage-delays-recovered-roster.md) |  |
 | [After a short outage at the closing time, a watch went on showing the lot as open](outage-delays-the-watch.md) | `outage-delays-the-watch` |
 | [TypeScript's outbox keeps a worker's records for the next run](outbox-revives-dead-worker.md) |  |
+| [A catalog's ban that the outbox sent reached no lot](outbox-revocation-sweeps-nothing.md) | `outbox-revocation-sweeps-nothing` |
 | [An app's guest can list lots in a nested catalog where only sellers have listed](outer-guest-enters-sellers-catalog.md) | `outer-guest-enters-sellers-catalog` |
 | [A catalog's owner can revoke a seller's own admins](overseer-revokes-sellers-admin.md) |  |
 | [A proposal that was overtaken on its way put back a lifted limit](overtaken-proposal-restores-limit.md) |  |
 | [A change of leader forgot the namespaces that waited for a committee](own-committee-forgotten.md) | `own-committee-forgotten`, `placement-forgotten-at-handover` |
 | [The leads of namespaces' own committees were never evened out](own-committees-keep-one-leader.md) | `own-committees-keep-one-leader` |
 | [A client's own receipts let its trim of what it read drop a new era's writes](own-writes-renew-old-trim.md) | `own-writes-renew-old-trim` |
+| [TypeScript gathered for joint owners, who cannot sign a batch](owners-writer-is-refused-as-malformed.md) | `owners-writer-is-refused-as-malformed` |
+| [Readers could fill a policy by listing themselves as they left](padded-leaves-fill-policy.md) | `padded-leaves-fill-policy` |
 | [After a recovery, the example's page says that a lost bid has won](page-calls-lost-bid-the-winner.md) | `page-calls-lost-bid-the-winner` |
 | [A member of a parent could list the namespaces of a child that had moved away from it](parent-lists-childs-namespaces.md) |  |
 | [A parent stopped objecting before it had borne a lost child again](parent-stops-objecting-too-soon.md) | `crash-backup-passes-over-objection` |
+| [A batch without its first entry timed out, and was never refused](partial-batch-is-never-refused.md) | `partial-batch-is-never-refused` |
 | [A revocation in a copy that a recovery passes over is not in force](passed-over-copy-loses-revocation.md) | `passed-over-copy-loses-revocation`, `passed-over-roster-loses-removal` |
 | [A moment over the quota ends every following worker of an app](passing-quota-ends-workers.md) | `passing-quota-ends-workers` |
 | [After repeated partial cuts, a failover took 12 s](patient-leader-delays-failover.md) |  |
@@ -497,6 +558,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A node of the roster could ask costly questions without limit](peer-floods.md) |  |
 | [Nodes never got past the first address of a peer's name](peer-name-first-address.md) | `peer-name-first-address` |
 | [A `pipe` job that trims fails at every run after a recovery that lost nothing](pipe-that-trims-sticks-after-recovery.md) | `pipe-that-trims-sticks-after-recovery` |
+| [A role that fell in the catalog stayed in the app's lots](plain-fall-spares-thiefs-app-role.md) | `plain-fall-spares-thiefs-app-role` |
 | [A long move set off the alert for gated replicas](plain-move-pages-gated.md) | `plain-move-pages-gated` |
 | [A recovery ignored silent nodes that only the steward knew](plan-ignores-silent-later-nodes.md) | `plan-ignores-silent-later-nodes` |
 | [A plan replaces a committee whose newcomers are only down, and names neither](plan-ignores-silent-newcomers.md) | `plan-ignores-silent-newcomers` |
@@ -505,6 +567,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [The manual's steps leave out a damaged survivor's sound writes, and say nothing](plan-passes-over-set-aside-survivor.md) | `plan-passes-over-set-aside-survivor` |
 | [A recovery gave private payloads to a removed operator](plan-seats-removed-operator.md) | `plan-seats-removed-operator` |
 | [A recovery passed over a silent retired member that held the only copy](plan-skips-retired-members.md) | `plan-skips-retired-members` |
+| [A former owner's false copy defeated later withdrawals](planted-copy-defeats-app-withdraw.md) | `planted-copy-defeats-app-withdraw` |
 | [An idle node turns away callers who ask for a small policy](policy-calls-wait-in-one-line.md) | `policy-calls-wait-in-one-line` |
 | [A tag that was used again made an honest node a liar](policy-page-comes-twice.md) | `policy-page-comes-twice`, `policy-fetch-one-timeout` |
 | [A TypeScript client that polled one lot waited for ever for another](polling-keeps-cut-off-node.md) | `polling-keeps-cut-off-node` |
@@ -516,6 +579,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A proposed `ns set --max-size` put back an age that had been lifted](proposal-restores-lifted-retention.md) | `proposal-restores-lifted-retention` |
 | [A first `--extend` that is proposed ignores the data before it](proposed-extend-ignores-last-bid.md) | `proposed-extend-ignores-last-bid` |
 | [A proposed first `--extend` needs an admin to submit it](proposed-extend-needs-an-admin.md) | `proposed-extend-needs-an-admin` |
+| [A proposed removal misses an operator that has changed its key](proposed-removal-misses-rotated-operator.md) | `proposed-removal-misses-rotated-operator` |
 | [One caller's write through a proxy lets another's deletion drop a new era's writes](proxy-deletes-new-era.md) | `proxy-deletes-new-era` |
 | [The proxy drops a worker whose caller calls every second](proxy-drops-calling-worker.md) | `proxy-drops-calling-worker` |
 | [The proxy gave IDs that are not UTF-8 one meaning](proxy-ids-collide.md) | `proxy-ids-collide` |
@@ -535,6 +599,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A program that stores its batches' cursors misses a trim after a first read with no entries](quiet-first-read-stores-no-start.md) | `quiet-first-read-stores-no-start` |
 | [A round of catch-up took as long as the committee was large or old](quiet-namespaces-stall-catch-up.md) | `quiet-namespaces-stall-catch-up`, `old-ids-stall-catch-up` |
 | [A new leader copied a quiet namespace to sites that it did not ask for](quiet-placement-ignored.md) | `quiet-placement-ignored` |
+| [A named batch that Safari repeated was a conflict](randomized-signer-repeats-as-conflict.md) |  |
 | [One namespace's readers, or one app's sleeping namespaces, took everybody's turns](ranges-wait-behind-others.md) |  |
 | [After a recovery, a member dropped entries under the lost era's floor](reader-gets-entry-that-a-member-dropped.md) |  |
 | [A reader is told to keep entry 1 of a namespace that was lost whole](reader-keeps-lost-creation.md) | `reader-keeps-lost-creation` |
@@ -549,24 +614,31 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [After a recovery, a crowding namespace waits 64 times `lasting` before it moves](recovered-crowder-waits-64-times.md) | `recovered-crowder-waits-64-times` |
 | [After a recovery, some nodes never serve a namespace whose own committee lost nothing](recovered-half-hides-own-committee.md) | `recovered-half-hides-own-committee` |
 | [After a recovery, `ns show` names the wrong committee and `ns move` fails](recovered-lot-cannot-be-moved.md) | `recovered-lot-cannot-be-moved` |
+| [After a recovery, PostgreSQL was not told of a close again](recovered-lot-is-not-told-closed-again.md) | `recovered-lot-is-not-told-closed-again` |
 | [After an upgrade, clients of 0.5.0 timed out in a namespace that was ever recovered](recovered-lot-shuts-out-old-clients.md) | `recovered-lot-shuts-out-old-clients` |
 | [Members that a recovered roster did not list were neither found nor replaced](recovered-roster-lacks-members.md) |  |
 | [One random restore in 2,500 stalled or replaced too much](recoveries-that-stall.md) |  |
 | [After a recovery, a survivor counts every key's writes twice](recovery-counts-writes-again.md) | `recovery-counts-writes-again` |
+| [A recovery lost a dead letter, and nobody was told](recovery-drops-letter-in-silence.md) | `recovery-drops-letter-in-silence` |
+| [A recovery undid a new operator's withdrawal of a ticket](recovery-drops-new-operators-withdrawal.md) | `recovery-drops-new-operators-withdrawal` |
+| [A recovery dropped saved writes that lay in the survivor's journal](recovery-drops-writes-on-survivors-disk.md) | `recovery-drops-writes-on-survivors-disk` |
 | [A long revocation that spanned a recovery was told `saved` with its first entry lost](recovery-halves-saved-revocation.md) | `recovery-halves-saved-revocation` |
 | [A namespace's recovery keys could neither take it over nor resume it after a decree](recovery-keys-cannot-thaw.md) | `recovery-keys-cannot-thaw` |
 | [A recovery forgets the members that `ns move` chose](recovery-loses-the-pin.md) | `recovery-loses-the-pin` |
+| [A recovery leaves out a survivor's last writes](recovery-omits-last-half-second.md) |  |
 | [A recovery gives a seller's lot back to the catalog's former owner](recovery-restores-former-overseer.md) | `recovery-restores-former-overseer` |
 | [A recovery that loses nothing brings back erased entries](recovery-revives-erased-entries.md) | `recovery-revives-erased-entries` |
 | [A recovery revives a removed operator's ticket, and lifts the app's quota](recovery-revives-removed-operators-ticket.md) | `recovery-revives-removed-operators-ticket` |
 | [After a recovery a group gives new entries under numbers that it has already given](recovery-rewinds-group-silently.md) | `recovery-rewinds-group-silently` |
 | [A refused `app grant` reached later lots](refused-app-grant-reaches-later-lots.md) | `refused-app-grant-reaches-later-lots` |
 | [A plan that `apply` turned down has a later one replace a whole committee](refused-apply-replaces-whole-committee.md) | `refused-apply-replaces-whole-committee` |
+| [A rotation that was refused ended the app's recovery keys](refused-rotation-ends-recovery-keys.md) | `refused-rotation-ends-recovery-keys` |
 | [A refused `ns set` made a private lot public](refused-set-makes-public.md) | `refused-set-makes-public` |
 | [A member that rejected a batch elected its two holders in turn](rejecting-member-elects-in-turn.md) |  |
 | [A relay could read a private namespace with a reader's token](relay-reuses-readers-token.md) | `relay-reuses-readers-token` |
 | [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
 | [A lot that was listed again missed a ban's fall](relisted-lot-keeps-fallen-grants.md) | `relisted-lot-keeps-fallen-grants` |
+| [A removed operator goes on writing through its former key's grants](removal-spares-former-keys-grants.md) | `removal-spares-former-keys-grants` |
 | [A repair was begun and called off for ever](repair-is-called-off-for-ever.md) |  |
 | [After a change of members, an empty backup still replaces the last good one](repair-lets-empty-backup-replace.md) | `repair-lets-empty-backup-replace` |
 | [A node that led many committees never repaired some](repair-skips-committees.md) | `repair-skips-committees` |
@@ -586,7 +658,10 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`node backup --replace` destroyed the last copy in three more ways](replace-destroys-last-copy-again.md) | `replace-destroys-last-copy-again`, `replace-destroys-earlier-era`, `replace-destroys-rolled-back-history` |
 | [`node backup --replace` overwrites an unfinished copy that a plan could use](replace-overwrites-unfinished-copy.md) | `replace-overwrites-unfinished-copy` |
 | [A replaced committee saves writes beside a node that holds the decree](replaced-committee-never-asks-informed-node.md) | `replaced-committee-never-asks-informed-node`, `retired-lost-majority-saves-writes`, `drained-node-misses-its-drain` |
+| [A replaced operator's key took a node through a recovery](replaced-operator-key-takes-node-in-recovery.md) | `replaced-operator-key-takes-node-in-recovery` |
+| [A catalog's replaced recovery key took its lots](replaced-recovery-key-takes-apps-lots.md) | `replaced-recovery-key-takes-apps-lots` |
 | [A request that is replaced gives back its credit too soon](replaced-writes-depose-leader.md) | `replaced-writes-depose-leader`, `forger-gets-gateway-quarantined`, `fills-scan-every-follow` |
+| [An entry that was rejected again left no dead letter](replayed-order-gets-no-letter.md) | `replayed-order-gets-no-letter` |
 | [Callers with no key make a node hold gigabytes outside its budget](requests-pass-the-budget.md) | `burst-of-fills-passes-budget`, `locates-pass-budget`, `tiny-chunks-pass-budget`, `waiting-posts-pass-budget`, `follows-pass-budget`, `policy-calls-pass-budget`, `answered-pings-keep-memory` |
 | [A reset on a link could abort a node](reset-link-aborts-node.md) | `reset-link-aborts-node` |
 | [A pinned committee that grew and shrank again dropped the nodes that `ns move` had chosen](resize-evicts-chosen-members.md) | `resize-evicts-chosen-members` |
@@ -608,9 +683,13 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [About one random restore in 2,200 stalled, misled or lost an entry](restores-that-still-fail.md) |  |
 | [A TypeScript writer's write that was submitted again could pass an earlier one](resubmitted-write-passes-earlier.md) | `resubmitted-write-passes-earlier` |
 | [`write` exited 1 with writes saved and not reported](results-lost-exit-1.md) | `results-lost-exit-1` |
+| [A resumption dropped a later closing time in silence](resume-drops-later-closing-time.md) | `resume-drops-later-closing-time` |
 | [A resumption keeps an owner whom a left-out copy rotated out and revoked](resume-keeps-ousted-owner.md) | `resume-keeps-ousted-owner` |
 | [A resumption made a private namespace public again](resume-makes-private-lot-public.md) | `resume-makes-private-lot-public` |
 | [A namespace that is resumed before `apply` ends opens without its lost revocations](resume-outruns-lost-revocations.md) | `resume-outruns-lost-revocations` |
+| [A resumption reopened a closed auction](resume-reopens-closed-auction.md) | `resume-reopens-closed-auction` |
+| [A recovery revived a replaced recovery key](resume-revives-replaced-recovery-key.md) | `resume-revives-replaced-recovery-key` |
+| [A resumption split a lost placement, and never opened the namespace](resume-splits-lost-placement.md) | `resume-splits-lost-placement` |
 | [`resume` cannot repeat a later era's lost `--grants after`, and leaves the namespace shut](resume-stops-at-lost-fall.md) | `resume-stops-at-lost-fall` |
 | [A resume opens a namespace whose deletion a full survivor had carried out](resume-undoes-a-full-survivors-deletion.md) | `resume-undoes-a-full-survivors-deletion` |
 | [`ns resume --app` repeats a ban in the catalog, and opens a lot without it](resumed-app-opens-lot-without-ban.md) | `resumed-app-opens-lot-without-ban` |
@@ -623,6 +702,9 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Nobody calls a lost node once it is retired](retired-lost-nodes-are-never-called.md) | `retired-lost-nodes-are-never-called` |
 | [A retired node keeps forgetting that it is retired, and holds its clients](retired-node-forgets-it-is-retired.md) | `retired-node-forgets-it-is-retired`, `retired-node-leaves-stream-silent` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
+| [`usage` leaves out a retired node's counts in silence](retirement-drops-usage.md) | `retirement-drops-usage` |
+| [Retiring a node by its former key retires nothing](retiring-former-key-retires-nothing.md) | `retiring-former-key-retires-nothing` |
+| [A saved line was refused when it was retried twice](retried-order-is-refused-yet-saved.md) | `retried-order-is-refused-yet-saved` |
 | [An interrupted `ns resume` is a conflict when it is repeated under its ID](retried-resume-is-a-conflict.md) | `retried-resume-is-a-conflict` |
 | [A retried rotation exits 0 and hands nothing on](retried-rotation-hands-nothing-on.md) | `retried-rotation-hands-nothing-on` |
 | [An `ns set` that lost an answer left a lifted age in force](retried-set-restores-retention.md) | `retried-set-restores-retention` |
@@ -633,9 +715,11 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [An owner that gets its catalog back can never ban in sellers' lots](returning-owner-cannot-ban.md) | `returning-owner-cannot-ban` |
 | [A seat that returned to a node was counted again](returning-seat-doubles-quota.md) | `returning-seat-doubles-quota` |
 | [A busy node cuts off a fast reader whose connection has carried a post or cookies](reused-connection-cuts-moving-reader.md) | `reused-connection-cuts-moving-reader` |
+| [A plain revocation in a catalog said `saved` and banned nobody](revoke-in-catalog-bans-nobody.md) | `revoke-in-catalog-bans-nobody` |
 | [A revoked reader missed entries from before its revocation](revoked-reader-misses.md) | `revoked-reader-misses` |
 | [Two decrees of one era barred every later recovery](rival-decrees-bar-recovery.md) |  |
 | [An intact roster tells every node of a move that another committee's restore has undone](roster-keeps-undone-move.md) |  |
+| [Rotating an operator's key that was also a steward's barred every recovery](rotated-steward-bars-recovery.md) | `rotated-steward-bars-recovery` |
 | [A change of stewards after the last backup barred the roster's recovery](rotation-bars-recovery.md) |  |
 | [A rotation takes a catalog with no sign of one for a plain namespace](rotation-misses-unmarked-catalog.md) |  |
 | [A rotation passes over lots whose listings were trimmed, in silence](rotation-skips-trimmed-lots.md) | `rotation-skips-trimmed-lots` |
@@ -653,32 +737,39 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [An SDK's cursor for an app forgets that a read from `next` has begun](sdk-app-cursor-forgets-its-start.md) | `sdk-app-cursor-forgets-its-start` |
 | [A second app's first read fails on a trimmed lot if its cursor file is shared](second-app-in-cursor-starts-trimmed.md) | `second-app-in-cursor-starts-trimmed` |
 | [The slower of two archivers stops, and reports a loss that is none](second-archiver-reports-false-loss.md) | `second-archiver-reports-false-loss` |
+| [Only one of two follows inherited its arrears](second-follow-misses-last-entries.md) | `second-follow-misses-last-entries` |
+| [A second grant by the same key falls with its first](second-grant-falls-with-first.md) | `second-grant-falls-with-first` |
 | [A second loop over a Python worker commits the batch that failed](second-loop-commits-failed-batch.md) | `second-loop-commits-failed-batch` |
 | [A second plan dropped what an interrupted one was to repeat](second-plan-drops-repeats.md) |  |
 | [A second plan forgets the members that `ns move` chose](second-plan-loses-the-pin.md) | `second-plan-loses-the-pin` |
 | [A second plan takes a half-loaded seed for all that the nodes held](second-plan-takes-half-a-seed.md) | `second-plan-takes-half-a-seed` |
+| [A second recovery revived a replaced recovery key](second-recovery-revives-recovery-key.md) | `second-recovery-revives-recovery-key` |
 | [A second recovery tells an HTTP reader to undo entries that remain](second-recovery-undoes-event-stream.md) | `second-recovery-undoes-event-stream` |
 | [After a second recovery, a reader was told to undo entries that were never lost](second-recovery-undoes-trimmed-entries.md) | `second-recovery-undoes-trimmed-entries` |
+| [A second resumption revived a retention and dropped newer data](second-resume-revives-lapsed-retention.md) | `second-resume-revives-lapsed-retention` |
 | [A stop during a replay made a survivor forget what was committed](second-stop-forgets-commits.md) | `second-stop-forgets-commits` |
 | [A second ticket kept a creation from being forwarded](second-ticket-bars-creation.md) |  |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
 | [A seek to a whole cursor is ignored by a group's first run into PostgreSQL](seek-before-first-booking-is-ignored.md) | `seek-before-first-booking-is-ignored` |
 | [`--seek NAMESPACE:NUMBER` does not work in a namespace that was ever recovered](seek-fails-after-any-recovery.md) | `seek-fails-after-any-recovery` |
+| [A seek gave a worker part of an atomic batch](seek-gives-part-of-a-batch.md) | `seek-gives-part-of-a-batch` |
 | [A `--seek` past the log's end makes workers exit as if a proof had failed](seek-past-the-end-ends-workers.md) | `seek-past-the-end-ends-workers` |
 | [A seller could not list a lot in a catalog that another app lists](seller-cannot-list-in-nested-catalog.md) |  |
 | [A lot that takes an app's guests keeps them when a seller makes it a catalog](sellers-catalog-takes-app-invitation.md) |  |
 | [TypeScript's `reader.save()` fails when processes share a folder](shared-folder-fails-a-save.md) | `shared-folder-fails-a-save` |
 | [A lot that two apps list stops the second app's PostgreSQL sink](shared-lot-stops-postgres-sink.md) | `shared-lot-stops-postgres-sink` |
+| [HTTP readers of short entries took far more than they were charged](short-batched-entries-pass-budget.md) | `short-batched-entries-pass-budget` |
 | [A cursor that was saved from a shorter list erased the other namespaces' places](short-cursor-erases-places.md) |  |
 | [A former member read a recovered roster for ever](shorter-roster-is-read-for-ever.md) |  |
 | [A pinned committee that shrank dropped a chosen member that was well](shrink-drops-healthy-chosen-member.md) | `shrink-drops-healthy-chosen-member` |
 | [A committee shrank onto its dead members](shrink-onto-dead.md) | `shrink-onto-dead` |
+| [An app over its quota could not trim a few large entries](shrunk-ticket-bars-large-trim.md) | `shrunk-ticket-bars-large-trim` |
+| [After a shut resumption no recovery key could take over](shut-resume-bars-new-recovery-key.md) | `shut-resume-bars-new-recovery-key` |
 | [`pipe` waits without limit for a silent PostgreSQL, and keeps its shares](silent-database-hangs-pipe.md) | `silent-database-hangs-pipe` |
 | [A connection that answered nothing was never given up](silent-links-never-end.md) | `silent-links-never-end` |
 | [A client of a dark site knew no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
 | [A simulated power cut tore a file that had been replaced and flushed](simulated-cut-tears-new-file.md) |  |
 | [Committees kept a majority at one site](site-keeps-majority.md) | `site-keeps-majority` |
-| [On links of 4 Mbit/s that two members share, readers stop a writer again](thin-site-link-stops-writer-again.md) | `thin-site-link-stops-writer` |
 | [Readers still held up writes, where a sounding missed their bytes](site-link-holds-up-writes.md) | `site-link-holds-up-writes`, `thin-site-link-stops-writer`, `readers-hold-up-writes` |
 | [One site holds majorities if its operators type its name in different letter cases](site-spellings-share-a-majority.md) | `site-spellings-share-a-majority` |
 | [A bid was signed afresh after a sleep](sleep-revives-old-bid.md) | `sleep-revives-old-bid`, `clock-step-expires-write` |
@@ -694,6 +785,8 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A slow disk in the majority starved gateways of credit](slow-member-starves-credit.md) | `slow-member-starves-credit` |
 | [One slow clock let a bid land after the close](slow-minority-late-bid.md) | `slow-minority-late-bid`, `rewind-turns-clock-back` |
 | [Approvers lose what they need to judge a move](slow-reviews-never-shrink.md) | `slow-reviews-never-shrink`, `repair-waits-twice-dead-after`, `refused-move-stops-consented-move` |
+| [A paused sweep brought a former recovery key back](slow-sweep-restores-former-recovery-key.md) | `slow-sweep-restores-former-recovery-key` |
+| [A paused withdrawal undid a later grant](slow-sweep-undoes-later-grant.md) | `slow-sweep-undoes-later-grant` |
 | [`pipe` never books a backlog in a slow table](slow-table-never-books-backlog.md) | `slow-table-never-books-backlog` |
 | [Clients that read nothing held far more memory than was counted](small-reads-pin-batches.md) | `small-reads-pin-batches`, `live-pages-pin-batches`, `http-unread-answers` |
 | [Four small slips of the command line and TypeScript](small-slips-of-the-clients.md) |  |
@@ -706,11 +799,14 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A parent's stale tail kept a member from copying a child](stale-tail-holds-childs-namespace.md) |  |
 | [A stall passed for distance, and readers then held up writes](stall-passes-for-distance.md) | `readers-hold-up-writes` |
 | [Callers that stop reading hold up the proxy's other reads](stalled-callers-hold-up-proxy.md) | `stalled-callers-hold-up-proxy` |
+| [One stream that was not read halted all large HTTP reads](stalled-stream-stops-http-reads.md) | `stalled-stream-stops-http-reads` |
 | [One leader stepped down and was elected again without end](stalling-link-passes-terms.md) |  |
 | [A following standby exits if it takes over while its namespace is down](standby-quits-while-lot-is-down.md) | `standby-quits-while-lot-is-down` |
 | [One quiet lot makes a job with `--from N` drop every lot whose listing was trimmed](start-ahead-hides-unlisted-lots.md) | `start-ahead-hides-unlisted-lots` |
 | [In a large network, a replaced committee restarts and saves for many reviews beside an informed node](start-gives-up-before-informed-node.md) | `start-gives-up-before-informed-node` |
 | [A node that starts signs before its `join` nodes have answered](start-signs-before-join-answers.md) | `start-signs-before-join-answers` |
+| [A time beat a saved cursor, and entries were skipped](start-time-makes-cursor-skip.md) | `start-time-makes-cursor-skip` |
+| [TypeScript noted a start at the floor, which then moved](starting-reader-misses-catalogs-trim.md) | `starting-reader-misses-catalogs-trim`, `joining-worker-misses-groups-trim`, `app-ban-misses-racing-trim` |
 | [`status` advises a vouch that nodes which have just arrived refuse](status-asks-arrivals-to-vouch.md) | `status-asks-arrivals-to-vouch` |
 | [`status` says that no committee lacks a member while all data is on one disk](status-calls-lone-member-whole.md) | `status-calls-lone-member-whole` |
 | [`status` denied the quorum of members that had moved](status-denies-recovered-quorum.md) | `status-denies-recovered-quorum` |
@@ -731,8 +827,10 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A stranger's refused revocations choked a hot namespace](stranger-chokes-hot-namespace.md) | `stranger-chokes-hot-namespace` |
 | [Anybody could sign as "the owners" and be told what their IDs held](stranger-gets-owners-receipt.md) | `stranger-gets-owners-receipt`, `stranger-confirms-owners-data` |
 | [A node that another did not know got no answer](strangers-get-no-answer.md) |  |
+| [A stranger's wave held honest bids until their lots had closed](strangers-wave-costs-last-second-bids.md) | `strangers-wave-costs-last-second-bids` |
 | [TypeScript's `submit` said `not_yet` of a name that was saved](submit-denies-saved-name.md) | `submit-denies-saved-name` |
 | [A TypeScript writer's second write, submitted again, passed a first that was a conflict](submitted-write-passes-conflict.md) | `submitted-write-passes-conflict` |
+| [After a recovery, a close was told again only at a later start](surviving-close-is-told-a-run-late.md) | `surviving-close-is-told-a-run-late` |
 | [`app sync` succeeds while a banned key bids, or a replaced recovery key can take a lot](sync-hides-what-it-cannot-give.md) | `sync-hides-what-it-cannot-give`, `sync-leaves-trimmed-lots-recovery-key` |
 | [PostgreSQL keeps the bids of a lot that a recovery lost whole, and nobody is told](table-keeps-lost-lot-unreported.md) | `table-keeps-lost-lot-unreported` |
 | [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
@@ -742,10 +840,12 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Two tests could get one port](tests-share-a-port.md) |  |
 | [One committee behind a thin link held up the proxy's reads of all others](thin-committee-holds-up-proxy.md) | `thin-committee-holds-up-proxy` |
 | [A member on a thin link never finished copying trimmed IDs](thin-link-restarts-trimmed-copies.md) | `thin-link-restarts-trimmed-copies` |
+| [On links of 4 Mbit/s that two members share, readers stop a writer again](thin-site-link-stops-writer-again.md) | `thin-site-link-stops-writer` |
 | [`--per-key 10k/day` limited bytes, and not writes](thousand-writes-become-bytes.md) | `thousand-writes-become-bytes` |
 | [A quiet node aborted when it could not start a thread](thread-shortage-aborts.md) | `thread-shortage-aborts` |
 | [Three more traps depend on their seed](three-more-brittle-traps.md) |  |
 | [A ticket's limits were passed several times over](ticket-limit-overshoots.md) | `ticket-limit-overshoots` |
+| [A read from a time before an ageing floor gave one entry, and failed](time-read-fails-on-ageing-log.md) | `time-read-fails-on-ageing-log` |
 | [Under `timeout`, `write --lines` saved lines that it never reported](timeout-counts-as-two-signals.md) | `timeout-counts-as-two-signals` |
 | [A pipe's command outlives `timeout -k`, and applies its batch after later ones](timeout-spares-hung-command.md) | `timeout-spares-hung-command` |
 | [A TLS URL with a space or capitals let a client move to clear text](tls-url-spelling-falls-back.md) | `tls-url-spelling-falls-back` |
@@ -783,17 +883,24 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A repeated `ns create` put back a limit that had been lifted](unfinished-create-restores-lifted-retention.md) | `unfinished-create-restores-lifted-retention`, `old-create-restores-lifted-retention` |
 | [A committee with a member that the roster does not list replaces nobody](unlisted-member-bars-repair.md) |  |
 | [A node that did not list itself made every plan out of date](unlisted-node-bars-every-plan.md) |  |
+| [A run that started without its volume trimmed the log](unmounted-run-trims-log-out-of-archive.md) | `unmounted-run-trims-log-out-of-archive` |
 | [A disk that failed a read was not called damaged](unreadable-block-forgotten.md) | `unreadable-block-forgotten`, `damaged-old-index-bars-new-disk`, `passing-error-costs-disk` |
 | [Unsigned messages of 8 MB took hundreds of MiB once they were decoded](unsigned-message-swells-in-memory.md) | `unsigned-message-swells-in-memory` |
+| [One operator's record made every recovery of the roster fail](unusable-node-key-bars-recovery.md) | `unusable-node-key-bars-recovery` |
 | [A gateway's word that an ID was unused could cut a writer's order](unused-on-a-nodes-word.md) |  |
+| [`usage` exited 4 for ever once any node had been retired](unused-retired-node-fails-usage.md) | `unused-retired-node-fails-usage` |
 | [After an upgrade, the cleaner's copies make nodes with room refuse writes](upgrade-eats-the-reserve.md) | `upgrade-eats-the-reserve` |
 | [A deleted payload stays on disk if a failover under 0.4.0 left a second copy](upgrade-keeps-deleted-payload.md) | `upgrade-keeps-deleted-payload` |
 | [A fix lifted the bans that inviters had made](upgrade-lifts-inviters-ban.md) | `upgrade-lifts-inviters-ban` |
+| [The upgrade revived a ticket that a fast clock had withdrawn](upgrade-revives-withdrawn-ticket.md) | `upgrade-revives-withdrawn-ticket` |
 | [A consumer of 0.5.0 passes over a trim in a lot that was added since its last run](upgrade-skips-trimmed-new-lot.md) | `upgrade-skips-trimmed-new-lot` |
 | [After the upgrade, a group of 0.5.0 fails on a lot that had aged out before it began](upgrade-stops-group-at-dormant-lot.md) | `upgrade-stops-group-at-dormant-lot` |
+| [What 0.5.0 counted for trimmed entries stays counted](upgraded-ticket-still-counts-trimmed.md) | `upgraded-ticket-still-counts-trimmed` |
 | [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
 | [A node took a vouch for data that it knew to be a copy](vouch-for-a-copy.md) |  |
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |
+| [A cursor that waited for a time aged out](waiting-cursor-ages-out.md) | `waiting-cursor-ages-out` |
+| [A cursor that waits for a time misled other readers](waiting-cursor-misleads-other-readers.md) | `waiting-cursor-misleads-other-readers` |
 | [Posts that wait for a dead committee shut out other namespaces' large posts and revocations](waiting-posts-shut-out-other-lots.md) | `waiting-posts-shut-out-other-lots` |
 | [A watch went on from a bare number after a recovery, and called an open lot closed](watch-skips-new-era.md) | `watch-skips-new-era` |
 | [A webhook got part of an atomic batch](webhook-gets-part-of-a-batch.md) | `webhook-gets-part-of-a-batch` |
@@ -801,9 +908,12 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A following worker keeps posting a batch that `--seek` has passed](webhook-worker-ignores-seek.md) | `webhook-worker-ignores-seek` |
 | [One wide doubt about the time stopped retention for as long as a small one lasted](wide-doubt-stops-retention.md) |  |
 | [A ban that widens an earlier fall spares the thief in later lots](wider-fall-spares-later-lots.md) | `wider-fall-spares-later-lots` |
+| [A withdrawal that is dated ahead bars every later ticket](withdrawal-bars-later-tickets.md) | `withdrawal-bars-later-tickets`, `upgraded-withdrawal-bars-later-tickets` |
+| [Many withdrawals put every node's roster far behind](withdrawals-slow-every-nodes-roster.md) | `withdrawals-slow-every-nodes-roster` |
 | [A recovered namespace's floor fell as it opened](withheld-floor-falls.md) |  |
 | [A member rejected an honest batch after a catch-up](witness-makes-honest-batch-bad.md) | `witness-makes-honest-batch-bad`, `witness-stops-lagging-member` |
 | [A following worker exits if it starts while its group's committee is down](workers-quit-while-group-is-down.md) | `workers-quit-while-group-is-down` |
+| [A worker that could not read its dead letters repeated them for ever](write-only-worker-repeats-letters-for-ever.md) | `write-only-worker-repeats-letters-for-ever` |
 | [JavaScript's ordered writer dropped `expectSeq`](writer-ignores-expected-number.md) | `writer-ignores-expected-number`, `app-call-ignores-option` |
 | [A node that started with a wrong clock raised no alert of its own](wrong-clock-pages-others.md) | `wrong-clock-pages-others` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
