@@ -3,7 +3,7 @@
 Scripts: `unmounted-run-makes-first-trim`
 State: open
 
-It was found while [the usual case](unmounted-run-trims-log-out-of-archive.md) was fixed. If the log has never been trimmed, a bare mount point looks just like the place of a new archive. A run with `--keep` copies the whole log there, and trims. The same holds once a run without `--keep` has begun an archive under the mount point.
+It was found while [the usual case](unmounted-run-trims-log-out-of-archive.md) was fixed. If no archiver of 0.7.0 has trimmed the log, a bare mount point looks just like the place of a new archive. A run with `--keep` copies the whole log there, and trims. The same holds once a run without `--keep` has begun an archive under the mount point.
 
 The entries are not gone. Unmount the volume, and copy what lies under the mount point into the archive.
 

@@ -5,7 +5,6 @@ use crate::{Error, Part, Store, store::Starts, walk::Walk};
 use bytes::Bytes;
 use keelway_client::format::{Era, Page, Seq};
 use keelway_client::{Access, Client, Cursor, Export, ExportError, Read, ReadError, Reader, Start};
-use keelway_log::Log;
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -184,20 +183,17 @@ impl Archiver {
         Ok(Opening { cursor, reader, trims: Trims { era, floor, parts }, has_start })
     }
 
-    /// An empty folder for a log that its owner has trimmed may be the bare mount point of the real archive. A trim
+    /// An empty folder for a log that an archiver has trimmed may be the bare mount point of the real archive. A trim
     /// behind a new archive there would leave its entries' only copy hidden under the volume.
     async fn check_may_begin(&self) -> Result<(), Error> {
         if self.keep.is_none() || !self.store.is_folder() {
             return Ok(());
         }
-        let (network, ns) = (self.client.network(), self.store.ns);
-        let entries = self.client.policy(ns, self.access.clone()).await?.entries;
-        let log = Log::restore(network, ns, Default::default(), entries);
-        if log.policy().is_none_or(|policy| policy.floor() <= 1) {
-            // Only its retention has raised the floor.
+        let entries = self.client.policy(self.store.ns, self.access.clone()).await?.entries;
+        if !entries.iter().any(|entry| crate::trims::is_archivers(&entry.write)) {
             return Ok(());
         }
-        let why = "the log has been trimmed, but the folder has no archive of it: mount its volume again, or begin a \
+        let why = "an archiver has trimmed the log, but the folder has no archive of it: mount its volume again, or begin a \
                    new archive there with one run that trims nothing (without --keep)";
         Err(Error::Store(why.into()))
     }

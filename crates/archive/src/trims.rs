@@ -1,7 +1,7 @@
 //! Trims the live log behind its archive.
 
 use crate::{Archiver, Error, Part, walk::Walk};
-use keelway_client::format::{Action, Change, Era, NotYet, SecretKey, Seq};
+use keelway_client::format::{Action, Change, Era, NotYet, SecretKey, Seq, Write, WriteId};
 use keelway_client::{Draft, Outcome};
 use std::sync::Arc;
 
@@ -51,7 +51,7 @@ impl Trims {
         }
         // The trim may arrive after a recovery, which gives these numbers to other entries.
         let trim = Draft::new(store.ns, &keep.owner, Action::change(Change::Trim { floor: last + 1 }));
-        match client.send(trim.in_era(self.era)).await.saved() {
+        match client.send(trim.id(name(last + 1)).in_era(self.era)).await.saved() {
             Ok(_) => Ok(Some(last + 1)),
             Err(Outcome::NotYet(NotYet::OtherEra)) => Err(Error::Recovered),
             Err(outcome) => Err(Error::Trim(outcome)),
@@ -70,6 +70,16 @@ impl Trims {
         });
         due.map(|part| part.last).filter(|last| *last >= self.floor)
     }
+}
+
+fn name(floor: Seq) -> String {
+    format!("keelway archive: trim below {floor}")
+}
+
+/// Whether it is a trim that an archiver made, and so shows that the log has an archive somewhere.
+pub(crate) fn is_archivers(write: &Write) -> bool {
+    let [Change::Trim { floor }] = write.body.action.changes() else { return false };
+    write.body.id == WriteId::from_text(&name(*floor), write.body.id.deadline())
 }
 
 /// For a root that the next entries do not go on from.
