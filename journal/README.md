@@ -115,6 +115,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 
 - [The auction at full size, on separate machines](full-size.md)
 - [Where the auction's time goes](where-the-time-goes.md)
+- [What the fixes of 0.7.0 cost the main job](cost-of-0.7.0.md)
 - [Checking signatures without IFMA](four-lanes.md)
 - [The baseline](baseline.md)
 - [The write path's speed](write-path.md)

@@ -22,6 +22,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [Replacing a node's key can stop a committee, or never end](old-and-new-keys-count-as-two.md) | `power-cut-in-rotate-key-stops-network`, `two-rotations-leave-no-spare`, `repeated-rotation-waits-for-ever`, `drained-node-loses-seat-to-new-key`, `rotation-ends-reinstalled-node` |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [A new process cannot confirm a gathered write that it cannot read](restarted-shipper-cannot-retry-gathered-line.md) | `restarted-shipper-cannot-retry-gathered-line` |
+| [Seeds that still fail](seeds-that-still-fail.md) |  |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
 | [A stranger's calls slow `recover plan`](stranger-slows-a-plan.md) |  |
@@ -749,7 +750,6 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A second resumption revived a retention and dropped newer data](second-resume-revives-lapsed-retention.md) | `second-resume-revives-lapsed-retention` |
 | [A stop during a replay made a survivor forget what was committed](second-stop-forgets-commits.md) | `second-stop-forgets-commits` |
 | [A second ticket kept a creation from being forwarded](second-ticket-bars-creation.md) |  |
-| [Seeds that still fail](seeds-that-still-fail.md) |  |
 | [A seek to a whole cursor is ignored by a group's first run into PostgreSQL](seek-before-first-booking-is-ignored.md) | `seek-before-first-booking-is-ignored` |
 | [`--seek NAMESPACE:NUMBER` does not work in a namespace that was ever recovered](seek-fails-after-any-recovery.md) | `seek-fails-after-any-recovery` |
 | [A seek gave a worker part of an atomic batch](seek-gives-part-of-a-batch.md) | `seek-gives-part-of-a-batch` |

@@ -1,7 +1,7 @@
 # Seeds that still fail
 
 Scripts: none
-State: fixed
+State: open in part
 
 The simulator found these. None lost, doubled or reordered a write. A seed belongs to the build that it ran on, so each kind is kept as a script.
 
@@ -80,3 +80,8 @@ with 32 cores shared with builds and tests, 20,000 storms took 12 to 16 minutes,
 On `99757c61`, storms from 810000000 were swept. In 810058444 a first entry is never read, and that is not cured: while all disks were nearly full, one member of three found rot and got a new disk, and another had no room to catch up, so no majority was left.
 
 Under `STAGE_SEED` 1100, 1200 and so on to 3000, three of its traps fail once each, and have not been cured: `a_long_log_that_comes_through_a_small_window_is_no_loop` (1300), `arrears_wait_at_no_gateway` (2400) and `the_leaders_messages_do_not_grow_with_gateways_that_write_and_read` (3000). `distance_alone_holds_no_reader_back` has failed under 100.
+
+On `65b60282`, storm 950057720 never stopped flushing, and restore 950038169 could seat no committee. Neither was traced. Both pass on `fd3f2a98`, most likely only because their stories have changed.
+
+On `fd3f2a98`, storm 1100018967 stalls. One member of three had been restored from an old copy when a move seated a node whose disk had rotted, so two members lost their data and the committee rightly stopped.
+The plan should not let a storm take a majority's data. `a_storm_takes_only_a_minoritys_data` keeps the seed, and is ignored.

@@ -48,3 +48,9 @@ fn a_leader_makes_no_batch_behind_an_entry_that_has_no_slot() {
 fn a_dormant_seat_rejects_no_committed_batch() {
     run(950_019_215, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }
+
+#[test]
+#[ignore = "open: a move seats a node with a rotten disk beside a restored one, so a majority is lost"]
+fn a_storm_takes_only_a_minoritys_data() {
+    run(1_100_018_967, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
+}
