@@ -12,3 +12,5 @@ The machine's processors waited for other tenants for 149 to 368 s in each run o
 
 Every run saved all 1,200,000 bids, and every promise held. The last run printed its whole report, and then met a time limit of 170 s before it had exited.
 No difference in waits or processor time shows. The largest node may hold 20 to 90 MiB more. Nothing has run at full size.
+
+The outside check ran once on `e2ec4d69`, with `--upgrade-from` 0.6.0 and `--rounds 1`, on a crowded host. It recorded 830,814 saved writes through five interfaces, at up to 6,300 a second in one namespace, and found no violation.

@@ -97,3 +97,9 @@ fn no_member_drops_what_readers_get_after_a_recovery() {
 fn a_plan_replaces_a_moved_committee_whose_members_all_return_from_before_the_move() {
     run_restores(710_011_457, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }
+
+#[test]
+#[ignore = "open: not traced"]
+fn no_client_calls_an_honest_node_a_liar_after_a_recovery() {
+    run_restores(1_110_005_427, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
+}
