@@ -17,8 +17,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from trials import Failure, Json, probe
-from trials.machine import STEP_LIMIT_S, WARM_UP_S, Machine, Node, add_arguments, call, retry, run
+from trials import WARM_UP_S, Failure, Json, probe
+from trials.machine import STEP_LIMIT_S, Machine, Node, add_arguments, call, retry, run
 from trials.meter import Meter, sleep_until
 from trials.systems import SYSTEMS, operators
 

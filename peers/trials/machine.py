@@ -23,7 +23,6 @@ from .summary import RESULTS, summarize, violations
 T = TypeVar("T")
 Child = subprocess.Popen[str]
 
-WARM_UP_S = 3
 STEP_LIMIT_S = 30
 PORT_LIMIT = 16_384
 LOG_TAIL_BYTES = 20_000

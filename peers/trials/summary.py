@@ -7,7 +7,8 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from . import Json
+from . import WARM_UP_S, Json
+from .counts import count_lines
 from .stages import stage_lines
 from .waits import by_second, merged, ms, quantile
 
@@ -111,6 +112,7 @@ def summarize(trial: Json) -> str:
     lines += wait_lines(machines, "everyday")[:1]
     lines += wait_lines(machines, "pause")[:1] + wait_lines(machines, "trip")
     lines += load_lines(machines) + event_lines(machines)
+    lines += count_lines(machines, len(machines[0]["samples"]) - 1 + WARM_UP_S)
     return "\n".join(lines + stage_lines(machines, members(machines)))
 
 
