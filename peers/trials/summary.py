@@ -15,6 +15,9 @@ from .waits import by_second, merged, ms, quantile
 RESULTS = "results.json.gz"
 SECONDS_SHOWN = 30
 MACHINES_SHOWN = 6
+# A second's waits are even if their p99 is within so many times their median, and this slack.
+EVEN_TIMES = 3
+EVEN_SLACK_MS = 500
 
 
 def violations(machines: list[Json]) -> list[str]:
@@ -45,6 +48,22 @@ def wait_lines(machines: list[Json], kind: str) -> list[str]:
         f" max {ms(max(whole.keys() - {math.inf}, default=math.inf))} never {whole[math.inf]} of {whole.total()}; {', '.join(sites)}",
         f" p99 each {stride} s: "
         + " ".join(ms(max(p99s[at : at + stride])) for at in range(0, len(p99s), stride)),
+    ]
+
+
+def evenness_lines(machines: list[Json], kind: str) -> list[str]:
+    """Each second's median beside its p99, if any p99 shows an overload."""
+    pairs = [(quantile(second, 0.5), quantile(second, 0.99)) for second in by_second(machines, kind)]
+    if not any(p99 > EVEN_SLACK_MS for _, p99 in pairs):
+        return []
+    uneven = [
+        at for at, (p50, p99) in enumerate(pairs) if p99 > EVEN_TIMES * p50 + EVEN_SLACK_MS or p99 == math.inf
+    ]
+    late = [at for at, (_, p99) in enumerate(pairs) if p99 > EVEN_SLACK_MS]
+    shown = range(late[0], min(late[-1] + 1, late[0] + 2 * SECONDS_SHOWN))
+    return [
+        f" p50/p99 each s from {late[0]}: " + " ".join("/".join(map(ms, pairs[at])) for at in shown),
+        f" seconds with a p99 over {EVEN_TIMES} x p50 + {EVEN_SLACK_MS}: {len(uneven)} of {len(pairs)}",
     ]
 
 
@@ -108,7 +127,8 @@ def summarize(trial: Json) -> str:
     ]
     if broken := violations(machines):
         return "\n".join([*lines, "A PROMISE WAS BROKEN, so this run has no speed:", *broken[:10]])
-    lines += wait_lines(machines, "read") + wait_lines(machines, "ack")
+    for kind in ("read", "ack"):
+        lines += wait_lines(machines, kind) + evenness_lines(machines, kind)
     lines += wait_lines(machines, "everyday")[:1]
     lines += wait_lines(machines, "pause")[:1] + wait_lines(machines, "trip")
     lines += load_lines(machines) + event_lines(machines)
