@@ -8,4 +8,5 @@ Json = dict[str, Any]
 class Failure(Exception):
     """Ends the trial on every machine. Its text names the cause."""
 
+
 WARM_UP_S = 3

@@ -27,7 +27,9 @@ def rise(machines: list[Json]) -> Counter[str]:
             before, after = (
                 dict(METRIC.findall(read.get("/metrics", ""))) for read in (machine["before"][node], pages)
             )
-            total.update({name: int(float(after[name]) - float(before[name])) for name in after.keys() & before})
+            total.update(
+                {name: int(float(after[name]) - float(before[name])) for name in after.keys() & before}
+            )
     return total
 
 

@@ -3,7 +3,7 @@
 //! Writes go through the page cache, so that readers who are catching up find them there. Space is
 //! reserved a little ahead, so that most flushes do not change the file's length.
 
-use crate::{Result, at, locked, read_at, sync_folder, unless_missing};
+use crate::{Result, at, cached, locked, read_at, sync_folder, unless_missing};
 use bytes::Bytes;
 use keelway_store::{Files, SEGMENT_BYTES, Segment, Uptime};
 use rustix::fs::FallocateFlags;
@@ -170,6 +170,12 @@ impl Files for Folder {
     }
 
     fn read(&self, segment: Segment, offset: u32, len: u32) -> Result<Option<Bytes>> {
+        if cached::is_asked_for() {
+            // Whoever holds the lock may be opening a file.
+            let open = self.segments.try_lock().ok().and_then(|segments| segments.get(&segment).cloned());
+            let open = open.ok_or(io::Error::from(io::ErrorKind::WouldBlock))?;
+            return Ok(Some(cached::read(&open.file, offset.into(), len as usize)?.into()));
+        }
         match unless_missing(self.segment(segment)) {
             Ok(Some(open)) => open.read(offset.into(), len as usize).map_err(read_at(&open.path)),
             Ok(None) => Ok(None),

@@ -8,8 +8,11 @@
 //! NOTES/          the restart notes, named by disk identity
 //! ```
 
+mod cached;
 mod files;
 mod migration;
+
+pub use cached::only_cached;
 
 use keelway_store::{Disk, Ending, StoreError, Tree};
 use rustix::io::Errno;

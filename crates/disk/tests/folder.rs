@@ -249,3 +249,23 @@ fn a_start_waits_for_a_reader_but_no_reader_for_a_node() {
         assert!(starting.join().unwrap().is_ok());
     });
 }
+
+#[test]
+fn a_read_that_may_not_wait_gives_the_same_bytes_or_fails() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (files, segment) = (disk(folder.path()).files, Segment(7));
+    let bytes = Vec::from_iter((0..1 << 20).map(|at: u32| (at / 3) as u8));
+    files.create(segment, &bytes).unwrap();
+    let cached = |offset, len| keelway_disk::only_cached(|| files.read(segment, offset, len));
+    assert!(cached(5, 100).is_err(), "the file is not open yet");
+    let waited = files.read(segment, 5, 100).unwrap();
+    assert_eq!(waited.as_deref(), Some(&bytes[5..105]));
+    // Some file systems take no such read.
+    assert!(
+        cached(5, 100)
+            .map_or_else(|error| error.to_string().contains("not supported"), |read| read == waited)
+    );
+    assert!(cached(0, 200 << 10).is_err() && cached((1 << 20) - 1, 2).is_err());
+    assert!(keelway_disk::only_cached(|| (0..3).any(|_| files.read(segment, 0, 60 << 10).is_err())));
+    assert_eq!(files.read(segment, 0, 1 << 20).unwrap().as_deref(), Some(&bytes[..]));
+}

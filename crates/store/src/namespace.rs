@@ -45,6 +45,11 @@ pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
     })
 }
 
+/// Whether [`load`] reads only a few entries.
+pub fn has_short_policy(disk: &Disk, ns: NsId) -> Result<bool> {
+    Ok(Summary::read(&*disk.index.view()?, ns)?.listed_policy().is_some())
+}
+
 /// About a page of the policy entries in `from..=size`, and whether that range has more.
 pub fn read_policy(disk: &Disk, ns: NsId, from: Seq, size: Seq) -> Result<(Vec<Entry>, bool)> {
     extent::with_view(disk, |view| policy(disk, view, &Summary::read(view, ns)?, from..=size, PAGE_BYTES))

@@ -7,6 +7,7 @@ use keelway_store::{Disk, StoreError};
 /// A namespace that wakes with this many recent IDs, or with any on its shelf, is lively: it will likely
 /// be written again soon, so it stays longer.
 const LIVELY_IDS: usize = 2;
+const FEW_IDS: usize = 4;
 
 /// A question for the index.
 pub struct Lookup {
@@ -34,18 +35,29 @@ pub(super) enum Found {
 }
 
 impl Lookup {
-    pub fn run(self, disk: &Disk, network: NsId) -> Result<Loaded, StoreError> {
-        let Self { ns, token, what } = self;
-        let what = match what {
-            Sought::Namespace(horizon) => {
+    /// Whether it takes no more than a few rows. False if the disk cannot tell.
+    pub fn is_small(&self, disk: &Disk) -> bool {
+        match &self.what {
+            Sought::Namespace(_) => keelway_store::has_short_policy(disk, self.ns) == Ok(true),
+            Sought::Ids(keys) => keys.len() <= FEW_IDS,
+        }
+    }
+
+    pub fn run(&self, disk: &Disk, network: NsId) -> Result<Loaded, StoreError> {
+        let Self { ns, token, .. } = *self;
+        let what = match &self.what {
+            &Sought::Namespace(horizon) => {
                 let stored = keelway_store::load(disk, ns, horizon)?;
                 let is_lively = stored.horizon > horizon || stored.recent.len() >= LIVELY_IDS;
                 let old_use = stored.policy.iter().rfind(|entry| entry.write.is_old_use()).map(|one| one.seq);
                 Found::Namespace(Box::new(Tip::restore(network, ns, stored)), is_lively, old_use)
             }
             Sought::Ids(keys) => {
-                let seen = keelway_store::find_ids(disk, ns, &keys)?;
-                Found::Ids(keys.into_iter().zip(seen).collect(), keelway_store::forgotten(disk, ns)?.before)
+                let seen = keelway_store::find_ids(disk, ns, keys)?;
+                Found::Ids(
+                    keys.iter().copied().zip(seen).collect(),
+                    keelway_store::forgotten(disk, ns)?.before,
+                )
             }
         };
         Ok(Loaded { ns, token, what })
