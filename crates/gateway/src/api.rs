@@ -32,6 +32,8 @@ pub struct Limits {
     pub large_out_bytes: usize,
     /// How long a committee may give no answer at all before its requests are declined.
     pub give_up: Duration,
+    /// In a network of so many nodes, gateways come in crowds and have links to few members, so they dial sparingly.
+    pub crowd_nodes: usize,
     /// With so many receipts from a busy committee, or entries of one stream, the gateway keeps a second member ready.
     pub busy_per_s: u64,
 }

@@ -246,6 +246,7 @@ impl Gateway {
         let is_unwelcome = gives_way && self.would_crowd_out(session, committee, (0, 0));
         let mut open = Open::new(ask, order, committee);
         self.bequests.hand_to(&mut open, cx.now);
+        let is_follow = open.follower().is_some();
         if let Some((other, tag)) = open.follower().and_then(|_| self.sessions.displaced_by(session)) {
             self.cancel(other, tag);
             self.out.counters.busy_answers += 1;
@@ -256,7 +257,7 @@ impl Gateway {
             self.out.counters.busy_answers += 1;
             return self.out.decline(session, tag, Decline::Busy { retry_ms: BUSY_RETRY_MS });
         }
-        self.routes.add(committee, self.out.me, cx);
+        self.routes.add(committee, is_follow, &self.limits, &self.out, cx);
         self.send(call, cx);
     }
 
@@ -341,8 +342,14 @@ impl Gateway {
         }
     }
 
+    /// A message of any kind has come from `node`.
+    pub fn heard_from(&mut self, node: PublicKey) {
+        self.out.linked.insert(node);
+    }
+
     /// The link to `node` has broken.
     pub fn link_broke(&mut self, node: PublicKey, cx: Context<'_>) {
+        self.out.linked.remove(&node);
         self.relay_down(node, cx);
         self.deputies.link_broke(node);
         self.routes.change_using(node, |route| route.fail(node, &mut self.out, cx));
@@ -351,7 +358,7 @@ impl Gateway {
     /// `node` can be reached, but messages to or from it have been lost.
     pub fn link_lost_messages(&mut self, node: PublicKey, cx: Context<'_>) {
         self.relay_down(node, cx);
-        self.routes.change_using(node, |route| route.forsake(node, &mut self.out, cx));
+        self.routes.change_using(node, |route| route.lost_messages(node, &mut self.out, cx));
     }
 
     /// A range or part of a long message has come from `node`, behind which its other ranges may be waiting.
@@ -365,6 +372,7 @@ impl Gateway {
         if rule("gateway.silent_members_are_left") {
             self.routes.change_using(node, |route| route.silent(node, &mut self.out, cx));
         }
+        self.out.linked.remove(&node);
     }
 
     /// The directory has new charters for these committees.
@@ -764,7 +772,7 @@ impl Gateway {
             self.out.counters.requests_resent += u64::from(was.sent_to.is_some());
             self.recall(&was);
             self.routes.of(was.committee).canaries.forget(*call);
-            self.routes.add(owner, self.out.me, cx);
+            self.routes.add(owner, was.follower().is_some(), &self.limits, &self.out, cx);
             self.routes.of(was.committee).remove(was.is_granted);
         }
         calls.into_iter().for_each(|call| self.send(call, cx));

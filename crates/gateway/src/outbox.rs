@@ -1,6 +1,7 @@
 //! What a gateway has to say, with the requests for each member gathered into paced bundles.
 
 use crate::{Counters, Output};
+use foldhash::HashSet;
 use keelway_flow::{Bundle, Stage, Trace};
 use keelway_format::wire::{Reply, Tag};
 use keelway_format::{Decline, Page, Prefix, PublicKey, Time};
@@ -16,6 +17,8 @@ pub(crate) struct Outbox {
     pub counters: Counters,
     pub trace: Trace,
     pub random: ChaCha8Rng,
+    /// The nodes that have been heard from since their links last broke or went silent.
+    pub linked: HashSet<PublicKey>,
     /// By committee and member, each with its pace.
     bundles: BTreeMap<(Prefix, PublicKey), (Bundle<Forwarded>, Duration)>,
     /// The pace of the last busy committee that was sent a request, and when that was.
@@ -33,6 +36,7 @@ impl Outbox {
             counters: Counters::default(),
             trace: Trace::default(),
             random,
+            linked: HashSet::default(),
             bundles: BTreeMap::new(),
             last_pace: None,
             session_mask,
@@ -43,6 +47,11 @@ impl Outbox {
     /// afresh, and a member may yet answer an earlier start's, with a page that is not for the new one's client.
     pub fn alias(&self, session: Session) -> Session {
         Session(session.0 ^ self.session_mask)
+    }
+
+    /// Whether a message to `node` needs no dial.
+    pub fn is_linked(&self, node: PublicKey) -> bool {
+        node == self.me || self.linked.contains(&node)
     }
 
     pub fn reply(&mut self, session: Session, reply: Reply) {

@@ -5,6 +5,9 @@
 //! between them by a hash of their keys, and return to their own member once it serves again. A busy leader serves its
 //! site only if no follower there can be reached, since its load delays every writer.
 //!
+//! In a large network most routes are seldom used, and a new link costs more than several writes. Such a route is
+//! **frugal**: it asks the leader only if there is a link to it, or else any member to which there is one.
+//!
 //! A gateway leaves a member in one of two ways. If the member lags, only new requests and follows go elsewhere, so a
 //! slow committee is never sent anything twice. If it has dropped requests, or has gone silent, they are sent again.
 
@@ -13,7 +16,8 @@ use crate::credit::Credit;
 use crate::outbox::Outbox;
 use crate::scrutiny::Probe;
 use crate::witnesses::Seat;
-use crate::{Context, Output};
+use crate::{Context, Limits, Output};
+use keelway_flow::{Budget, Rate};
 use keelway_format::{Era, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
 use keelway_peer::{Outlook, ToMember};
@@ -32,8 +36,10 @@ const CREDIT_LASTS: Duration = Duration::from_secs(1);
 /// A committee's first answers say that it is quiet even as a crowd arrives. So a new route keeps to its member for this
 /// long, or a thousand gateways would dial the leader together.
 const NEW_FOR: Duration = Duration::from_secs(1);
-/// A network with fewer nodes has no such crowds.
-const CROWD_NODES: usize = 50;
+/// A route with more answers than this is worth links of its own, and so is one with a follow.
+const RARE_ANSWERS: Rate = Rate::new(1, 16);
+/// It is not frugal again for this long.
+const REGULAR_FOR: Duration = Duration::from_secs(60);
 /// A route that keeps waiting says this often who owes it answers. A watch for those lapses after twice as long.
 const REMIND_EVERY: Duration = Duration::from_secs(1);
 /// How long an offer waits for a better one.
@@ -74,11 +80,22 @@ enum Flaw {
     Lost,
 }
 
+/// Only a frugal route heeds who leads.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Distance {
+    Here,
+    Leads,
+    Near,
+    NearLeader,
+    Far,
+}
+
 /// Lower is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     flaw: Option<Flaw>,
-    distance: u8,
+    needs_dial: bool,
+    distance: Distance,
     is_busy_leader: bool,
     lot: u64,
 }
@@ -141,11 +158,14 @@ pub(crate) struct Route {
     review_at: Duration,
     first_answered_at: Option<Duration>,
     may_be_in_crowd: bool,
+    is_frugal: bool,
+    answers: Budget,
+    regular_until: Duration,
 }
 
 impl Route {
-    pub fn new(committee: Prefix, cx: Context<'_>) -> Self {
-        let now = cx.now;
+    pub fn new(committee: Prefix, limits: &Limits, cx: Context<'_>) -> Self {
+        let (now, may_be_in_crowd) = (cx.now, cx.nodes.len() >= limits.crowd_nodes);
         Self {
             committee,
             member: None,
@@ -177,7 +197,10 @@ impl Route {
             is_slow: false,
             review_at: now,
             first_answered_at: None,
-            may_be_in_crowd: cx.nodes.len() >= CROWD_NODES,
+            may_be_in_crowd,
+            is_frugal: false,
+            answers: Budget::default(),
+            regular_until: Duration::ZERO,
         }
     }
 
@@ -186,12 +209,13 @@ impl Route {
         charter.into_iter().flat_map(|charter| charter.everyone()).map(|member| member.node)
     }
 
-    fn rank(&self, node: PublicKey, me: PublicKey, cx: Context<'_>) -> Rank {
-        let rank = self.rank_if_well(node, me, cx);
+    fn rank(&self, node: PublicKey, out: &Outbox, cx: Context<'_>) -> Rank {
+        let rank = self.rank_if_well(node, out, cx);
         Rank { flaw: rank.flaw.max(self.avoided.get(&node).copied()), ..rank }
     }
 
-    fn rank_if_well(&self, node: PublicKey, me: PublicKey, cx: Context<'_>) -> Rank {
+    fn rank_if_well(&self, node: PublicKey, out: &Outbox, cx: Context<'_>) -> Rank {
+        let me = out.me;
         let site = |node| cx.nodes.get(&node).map(|info| Site(&info.site));
         let is_busy_leader = self.pace.is_some() && self.leader == Some(node);
         let stands_in = |other| {
@@ -201,9 +225,19 @@ impl Route {
             && node != me
             && self.members(cx).any(stands_in)
             && rule("gateway.busy_leaders_are_spared");
+        // A committee's first member leads it until something goes wrong, and any other passes a request on.
+        let first = || self.members(cx).next().filter(|_| rule("gateway.first_members_are_taken_to_lead"));
+        let aim = if self.is_frugal { self.leader.or_else(first) } else { None };
         Rank {
             flaw: is_spared.then_some(Flaw::Crowded),
-            distance: u8::from(node != me) + u8::from(site(node) != site(me)),
+            needs_dial: self.is_frugal && !out.is_linked(node),
+            distance: match aim {
+                _ if node == me => Distance::Here,
+                Some(leader) if leader == node && out.is_linked(node) => Distance::Leads,
+                _ if site(node) == site(me) => Distance::Near,
+                Some(leader) if site(leader) == site(node) => Distance::NearLeader,
+                _ => Distance::Far,
+            },
             is_busy_leader,
             lot: scramble(salt(&me.0), node),
         }
@@ -216,17 +250,17 @@ impl Route {
         Rank { lot: if has_lots { one.lot } else { other.lot }, ..one } < other
     }
 
-    fn best(&self, me: PublicKey, cx: Context<'_>) -> Option<PublicKey> {
-        self.best_of(self.members(cx), me, cx)
+    fn best(&self, out: &Outbox, cx: Context<'_>) -> Option<PublicKey> {
+        self.best_of(self.members(cx), out, cx)
     }
 
     pub fn best_of(
         &self,
         nodes: impl Iterator<Item = PublicKey>,
-        me: PublicKey,
+        out: &Outbox,
         cx: Context<'_>,
     ) -> Option<PublicKey> {
-        nodes.min_by_key(|node| self.rank(*node, me, cx))
+        nodes.min_by_key(|node| self.rank(*node, out, cx))
     }
 
     pub fn may_use(&self, node: PublicKey, cx: Context<'_>) -> bool {
@@ -234,15 +268,25 @@ impl Route {
     }
 
     /// Counts one more open request. A route that had none tries the best member without asking first.
-    pub fn add(&mut self, me: PublicKey, cx: Context<'_>) {
-        if self.open == 0 && self.member.is_none() {
-            self.member = self.best(me, cx);
+    pub fn add(&mut self, is_follow: bool, out: &Outbox, cx: Context<'_>) {
+        let was_frugal = self.is_frugal;
+        if is_follow {
+            self.be_regular(cx.now);
+        } else if self.open == 0 && self.pace.is_none() && self.regular_until <= cx.now {
+            self.is_frugal = self.may_be_in_crowd && rule("gateway.rare_routes_use_open_links");
+        }
+        if self.open == 0 && (self.member.is_none() || was_frugal) {
+            self.member = self.best(out, cx);
         }
         if self.waiting == 0 {
             self.credit.granted_bytes.take_if(|_| self.heard_at + CREDIT_LASTS < cx.now);
             (self.heard_at, self.reminded_at, self.seeks, self.probe) = (cx.now, cx.now, 0, None);
         }
         (self.open, self.waiting) = (self.open + 1, self.waiting + 1);
+    }
+
+    fn be_regular(&mut self, now: Duration) {
+        (self.is_frugal, self.regular_until) = (false, now + REGULAR_FOR);
     }
 
     pub fn remove(&mut self, is_granted: bool) {
@@ -252,6 +296,8 @@ impl Route {
     /// Picks the node for a request, and counts it there until [`Route::release`]. None if it must wait.
     pub fn assign(&mut self, kind: Kind, out: &mut Outbox) -> Option<PublicKey> {
         let leader = self.leader.filter(|leader| !self.avoided.contains_key(leader));
+        let spares_dial = (self.is_frugal || (kind == Kind::Write && self.is_new()))
+            && leader.is_some_and(|leader| !out.is_linked(leader));
         let target = match kind {
             _ if self.void.is_some() => None,
             Kind::Query => self.member,
@@ -262,9 +308,7 @@ impl Route {
             {
                 self.member
             }
-            Kind::Write if self.is_new() && rule("gateway.busy_writes_use_a_member") => {
-                self.member.or(leader)
-            }
+            _ if spares_dial && rule("gateway.busy_writes_use_a_member") => self.member.or(leader),
             // The way through a member is longer, so a write that left it would overtake those that are on it.
             Kind::Write if self.last_write_to == self.member && self.waiting > 1 => self.member.or(leader),
             Kind::Write | Kind::Ordered | Kind::Apart => leader.or(self.member),
@@ -341,7 +385,10 @@ impl Route {
         self.pace = outlook.throttle.pace();
         self.credit.granted_bytes = Some(outlook.throttle.credit_bytes as usize);
         self.enter_term(from, outlook, out, cx);
-        if turns_busy || self.review_at <= cx.now {
+        if self.pace.is_some() || !self.answers.take(RARE_ANSWERS, cx.now) {
+            self.be_regular(cx.now);
+        }
+        if turns_busy || (self.review_at <= cx.now && !self.is_frugal) {
             self.review(out, cx);
         }
     }
@@ -361,9 +408,9 @@ impl Route {
         // Each gateway has a period of its own, so that those which have left a member do not return together.
         let part = (salt(&out.me.0) % 1024) as u32;
         self.review_at = cx.now + REVIEW_EVERY / 2 + REVIEW_EVERY * part / 1024;
-        let Some(present) = self.member.map(|member| self.rank(member, out.me, cx)) else { return };
+        let Some(present) = self.member.map(|member| self.rank(member, out, cx)) else { return };
         for node in self.members(cx) {
-            if self.is_better(self.rank_if_well(node, out.me, cx), present)
+            if self.is_better(self.rank_if_well(node, out, cx), present)
                 || (self.avoided.contains_key(&node) && self.leader == Some(node))
             {
                 out.tell_member(node, ToMember::Who(self.committee));
@@ -401,13 +448,13 @@ impl Route {
             Some((node, _)) if node != outlook.leader => self.fail(node, out, cx),
             _ => {}
         }
-        let rank = |node| self.rank(node, out.me, cx);
+        let rank = |node| self.rank(node, out, cx);
         if self.member.is_some_and(|member| !self.is_better(rank(from), rank(member))) {
             return;
         }
         let (known, due) = self.offer.unwrap_or((from, cx.now + OFFER_WAIT));
         let better = std::cmp::min_by_key(known, from, |node| rank(*node));
-        let is_best = self.best(out.me, cx) == Some(better);
+        let is_best = self.best(out, cx) == Some(better);
         self.offer = Some((better, due));
         if is_best {
             self.take_offer(out);
@@ -467,6 +514,16 @@ impl Route {
             mark("gateway.deputy_promoted");
             (self.offer, self.wary_of) = (Some((deputy, cx.now)), Some((node, cx.now + WARY_FOR)));
             self.take_offer(out);
+        }
+        self.forsake(node, out, cx);
+    }
+
+    /// Messages to or from `node` have been lost, which says nothing of its leader.
+    pub fn lost_messages(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
+        if self.may_be_in_crowd && self.pace.is_none() && rule("gateway.lost_messages_dial_nobody") {
+            self.member
+                .take_if(|member| *member == node && self.open > 0)
+                .inspect(|_| _ = self.seek(out, cx));
         }
         self.forsake(node, out, cx);
     }
@@ -536,7 +593,7 @@ impl Route {
     /// So it asks the best member first, and one more each time.
     pub fn seek(&mut self, out: &mut Outbox, cx: Context<'_>) -> BTreeSet<PublicKey> {
         let mut members = Vec::from_iter(self.members(cx));
-        members.sort_by_cached_key(|node| self.rank(*node, out.me, cx));
+        members.sort_by_cached_key(|node| self.rank(*node, out, cx));
         let count = if self.pace.is_some() { members.len() } else { 1 + self.seeks_in_vain as usize };
         self.seek_among(members.into_iter().take(count).collect(), out, cx)
     }
@@ -567,9 +624,10 @@ impl Route {
     }
 
     /// As [`Route::seek`], but with all members at once, which has each of them look after its leader.
-    /// A route that has had no answer yet may be one of a crowd that the member is still greeting, and adds no such dials.
+    /// A route that is still dialling its first member may be one of a crowd, and adds no such dials.
     pub fn seek_everyone(&mut self, out: &mut Outbox, cx: Context<'_>) -> BTreeSet<PublicKey> {
-        if self.may_be_in_crowd && self.first_answered_at.is_none() && self.member.is_some() {
+        let is_dialling = self.member.is_some_and(|member| !out.is_linked(member));
+        if self.may_be_in_crowd && self.first_answered_at.is_none() && is_dialling {
             return self.seek(out, cx);
         }
         self.seek_among(self.members(cx).collect(), out, cx)

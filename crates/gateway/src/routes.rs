@@ -2,7 +2,7 @@
 
 use crate::outbox::Outbox;
 use crate::route::{Route, STALL};
-use crate::{Context, Gateway, Output};
+use crate::{Context, Gateway, Limits, Output};
 use foldhash::HashMap;
 use keelway_format::{NsId, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
@@ -68,13 +68,20 @@ impl Routes {
     }
 
     /// Counts one more open request that waits for an answer.
-    pub fn add(&mut self, committee: Prefix, me: PublicKey, cx: Context<'_>) {
-        let route = self.all.entry(committee).or_insert_with(|| Route::new(committee, cx));
+    pub fn add(
+        &mut self,
+        committee: Prefix,
+        is_follow: bool,
+        limits: &Limits,
+        out: &Outbox,
+        cx: Context<'_>,
+    ) {
+        let route = self.all.entry(committee).or_insert_with(|| Route::new(committee, limits, cx));
         if route.waiting == 0 {
             self.active.insert(committee);
             self.check_at.get_or_insert(cx.now + STALL);
         }
-        route.add(me, cx);
+        route.add(is_follow, out, cx);
     }
 
     /// A route has had an answer.

@@ -323,6 +323,7 @@ mod tests {
         large_write_bytes: 0,
         large_out_bytes: 0,
         give_up: Duration::ZERO,
+        crowd_nodes: 50,
         busy_per_s: 0,
     };
 

@@ -114,6 +114,8 @@ pub struct Tuning {
     pub most_visitors: usize,
     /// The receipts a second that a hub is meant to get.
     pub hubs_load: usize,
+    /// In a network of so many nodes, gateways dial sparingly.
+    pub crowd_nodes: usize,
     /// How long a gateway waits for any answer from a committee before it declines its requests.
     pub give_up: Duration,
     /// With less disk free than this a node turns data away. With half of it, it stores no data that a
@@ -146,6 +148,7 @@ impl Tuning {
             large_write_bytes,
             large_out_bytes,
             give_up,
+            crowd_nodes,
             ..
         } = *self;
         keelway_gateway::Limits {
@@ -155,6 +158,7 @@ impl Tuning {
             large_write_bytes,
             large_out_bytes,
             give_up,
+            crowd_nodes,
             busy_per_s: self.busy_gateway_per_s,
         }
     }
@@ -218,6 +222,7 @@ impl Default for Tuning {
             ping_busy: Duration::from_millis(75),
             ping_idle: Duration::from_secs(15),
             ping_timeout: Duration::from_millis(250),
+            crowd_nodes: 50,
             give_up: Duration::from_secs(3),
             reserve_bytes: 512 << 20,
             chore_gap: Duration::from_millis(25),

@@ -161,7 +161,8 @@ impl Gateway {
         // A member on this node stalls only together with the gateway.
         let others =
             post.offers.keys().copied().filter(|node| ![Some(*node), Some(me)].contains(&route.member));
-        let deputy = route.best_of(others.filter(|node| *node != me && route.may_use(*node, cx)), me, cx);
+        let deputy =
+            route.best_of(others.filter(|node| *node != me && route.may_use(*node, cx)), &self.out, cx);
         let is_standing_in = post.copies.is_stalled() || post.covers.values().any(Cover::is_asked);
         if has_moved {
             post.copies.forget();

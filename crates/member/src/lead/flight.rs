@@ -41,6 +41,12 @@ impl Answers {
         &mut self.by_member[at].1
     }
 
+    fn followers_have_only_writers(&self) -> bool {
+        let is_query = |routed: &Routed<ShortKey>| matches!(routed.answer, Answer::Query { .. });
+        let mut lists = self.by_member.iter().filter(|(via, _)| via.is_some());
+        lists.all(|(_, list)| !list.is_empty() && !list.iter().any(is_query))
+    }
+
     pub fn push(&mut self, Asker { via, gateway, session }: Asker, tag: Tag, answer: Answer) {
         let (expected, list) = (self.expected, self.of(via));
         if list.is_empty() {
@@ -84,8 +90,14 @@ impl Lead {
         let waits = |member: &&Member| answers.by_member.iter().any(|(via, _)| *via == Some(member.node));
         let assemblers: Vec<Envelope> =
             followers.iter().filter(waits).map(|member| replica.envelope(*member)).collect();
-        let numbers: Vec<u32> = assemblers.iter().map(|envelope| envelope.to.number).collect();
         let pace_us = self.pacing.senders_pace_us(self.care.quickest, host);
+        // A follower that makes its own certificate saves a hop, and costs a manifest and a signature for each member.
+        let is_lone = pace_us.is_none()
+            && latest.is_none()
+            && self.pacing.are_batches_rare(host.now.elapsed)
+            && answers.followers_have_only_writers()
+            && rule("core.lone_writes_take_the_leaders_certificate");
+        let numbers = Vec::from_iter(assemblers.iter().filter(|_| !is_lone).map(|one| one.to.number));
         let credit_bytes = u32::try_from(self.pool.credit(host.tuning.credit())).unwrap_or(u32::MAX);
         let throttle = Throttle { pace_us, credit_bytes };
         let challenge =
@@ -107,8 +119,11 @@ impl Lead {
             let draws = is_local || !rule("core.only_local_writers_draw_the_lead");
             self.distances.count_writes(draws.then_some(member), routed.len());
         }
-        for follower in followers.into_iter().filter(|_| !numbers.is_empty() || challenge.is_some()) {
+        for follower in followers {
             let mut rest = std::mem::take(answers.of(Some(follower.node)));
+            if rest.is_empty() && numbers.is_empty() && challenge.is_none() {
+                continue;
+            }
             loop {
                 let later = rest.split_off(rest.len().min(ANSWERS_PER_MANIFEST));
                 host.out.post(replica.envelope(follower), MemberMessage::Manifest(manifest(rest)));
@@ -154,8 +169,8 @@ impl Lead {
         }
     }
 
-    /// Sends the followers the leader's certificates, in case they cannot hear each other. While batches follow
-    /// each other closely these go with the next one, and so take no packets of their own.
+    /// Sends the followers the leader's certificates, since they may not have each other's signatures. While batches
+    /// follow each other closely these go with the next one, and so take no packets of their own.
     pub(super) fn send_certificates(&mut self, host: &mut Host) {
         for (envelope, certificate) in
             self.unsent.drain(..).filter(|_| rule("core.leaders_send_certificates"))

@@ -6,6 +6,7 @@
 use crate::host::Host;
 use crate::link::beat::Load;
 use crate::messages::batch::Batch;
+use keelway_flow::{Budget, Rate};
 use std::time::Duration;
 
 /// Once the largest batch's size over this is ready, waiting for more saves little and would limit the committee's rate.
@@ -14,9 +15,11 @@ const LARGE_BATCH_DIVISOR: usize = 2;
 const SENDS_PER_FLIGHT: u32 = 10;
 /// A shorter wait would cost more in timers than it saves in packets.
 const LEAST_PACE: Duration = Duration::from_micros(250);
+const RARE_BATCHES: Rate = Rate::new(64, 16);
 
 #[derive(Default)]
 pub(super) struct Pacing {
+    batches: Budget,
     last_batch_at: Duration,
     /// A running mean of the time from a batch to its certificate.
     pub flight_time: Duration,
@@ -43,6 +46,11 @@ impl Pacing {
         let (writes, tuning, now) = (batch.write_count(), &host.tuning, host.now.elapsed);
         host.link.beat.proposed(writes, members, tuning, now);
         self.last_batch_at = now;
+        self.batches.spend(RARE_BATCHES, now);
+    }
+
+    pub fn are_batches_rare(&self, now: Duration) -> bool {
+        !self.batches.is_spent(RARE_BATCHES, now)
     }
 
     pub fn landed(&mut self, proposed_at: Duration, host: &mut Host) {

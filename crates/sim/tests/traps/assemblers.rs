@@ -12,6 +12,7 @@ use keelway_sim::{Failure, Plan, ms};
 
 const SIGNERS_GATE: &str = "core.signers_apply_the_gate";
 const ASSEMBLERS_GATE: &str = "core.assemblers_apply_the_gate";
+const LONE_WRITES: &str = "core.lone_writes_take_the_leaders_certificate";
 /// While B waits for its silent peers, A finds out that it is deposed.
 const FIRST_ROUND: &str = "core.starts_ask_for_decrees";
 
@@ -37,7 +38,9 @@ fn old_copy_serves_a_deposed_leader() -> Result<Stage, Failure> {
 
 #[test]
 fn trap_25_signer_and_assembler_each_keep_an_old_copy_out_of_a_certificate() {
-    let script = || old_copy_serves_a_deposed_leader()?.end();
+    holds(|| old_copy_serves_a_deposed_leader()?.end());
+    // A follower makes no certificate for a lone write.
+    let script = || without_rule(LONE_WRITES, || old_copy_serves_a_deposed_leader()?.end());
     without_rule(SIGNERS_GATE, || needs_beside(FIRST_ROUND, ASSEMBLERS_GATE, LOST, script));
     without_rule(ASSEMBLERS_GATE, || needs_beside(FIRST_ROUND, SIGNERS_GATE, LOST, script));
 }

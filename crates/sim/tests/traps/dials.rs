@@ -118,23 +118,6 @@ fn the_search_for_a_slow_committee_asks_the_same_strangers_again() {
 }
 
 #[test]
-fn a_new_gateway_writes_through_one_member_at_first_and_then_to_the_leader() {
-    holds(|| {
-        let gateway = 5;
-        let mut stage = Stage::with(Plan::calm(60, &[&[A, B, C, D, E]]).near(B, [gateway]))?;
-        stage.make_leader(root(), A)?;
-        let asked = |stage: &mut Stage| -> Result<BTreeSet<usize>, Failure> {
-            stage.take_letters();
-            (0..3).try_for_each(|_| stage.bid(gateway, "a bid").map(drop))?;
-            Ok(addressees(stage, gateway, "Ask").into_iter().collect())
-        };
-        expect(asked(&mut stage)? == [B].into(), "its first writes all go to its member")?;
-        stage.run_for(ms(1_500))?;
-        expect(asked(&mut stage)? == [A].into(), "its later ones go to the leader")
-    });
-}
-
-#[test]
 fn a_new_gateway_whose_member_is_slow_to_answer_asks_the_others_one_at_a_time() {
     holds(|| {
         let (mut stage, gateway) = with_stalled_writes(1)?;

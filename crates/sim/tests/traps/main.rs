@@ -95,5 +95,6 @@ mod upgrades;
 mod uplinks;
 mod urgency;
 mod waves;
+mod ways;
 mod withdrawals;
 mod witnesses;
