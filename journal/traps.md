@@ -62,7 +62,7 @@ Scripts are named `trap_NN_…`, and the last column says where they are:
 | 27 | A member catches up past a carve-out and never creates the child. Or it gets the child's state first, then replays the parent over it. | `core.catch_up_carries_births` | The child stops | sim |
 | 28 | Writes queued behind an uncommitted carve-out are numbered by both committees. | `core.carve_at_tip` | One number is given twice | sim |
 | 29 | Removed members that deleted their state vote for a stale one and revive a second copy of the committee. | `core.tombstones` | One number is given twice | sim, raft |
-| 30 | A former leader is alive, so idle followers never elect. A lost commit notice strands an idle follower's readers. | `raft.former_leader_says_so`, `raft.commit_notice_is_acked` | No progress | sim, raft |
+| 30 | A former leader is alive, so idle followers never elect. A lost commit notice strands an idle follower's readers. | `raft.former_leader_says_so`, `raft.commit_notice_is_acked`, `raft.followers_ask_for_overdue_commits` | No progress | sim, raft |
 | 31 | A committee moves wholly while the roster is down, and no hint leads to it. | `core.strangers_are_asked`, `core.children_are_sought` | No progress | sim |
 | 32 | A half-filled view of who is alive makes committees shed healthy members, or all move at once during a partition. | `core.only_counted_silence_is_death`, `core.wide_silence_waits` | A healthy member is replaced | sim |
 | 33 | Catch-up omits a namespace, which then restarts at 1. Trimming drops a named ID, which then lands twice. | `core.list_after_index`, `store.remains_keep_named_ids` | A member lacks the namespace; the write gets a second number | sim |

@@ -307,6 +307,15 @@ impl Committees {
         message: MemberMessage,
         host: &mut Host,
     ) -> Option<Admission> {
+        message.parts().find_map(|part| self.receive_part(envelope, part, host))
+    }
+
+    fn receive_part(
+        &mut self,
+        envelope: Envelope,
+        message: MemberMessage,
+        host: &mut Host,
+    ) -> Option<Admission> {
         let Envelope { committee, from, to, era } = envelope;
         let is_for_this_disk = to.disk == self.disk;
         if to.node != host.out.me || !(is_for_this_disk || rule("core.lost_disks_resign")) {

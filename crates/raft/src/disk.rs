@@ -6,6 +6,7 @@ use keelway_marks::{mark, rule};
 
 use crate::dispute::Dispute;
 use crate::log::Log;
+use crate::replica::Role;
 use crate::{Base, Effect, Entry, Index, Member, Raft};
 
 /// A base beyond this is nonsense, and would let indexes overflow.
@@ -158,6 +159,9 @@ impl<M: Member> Raft<M> {
     pub(crate) fn commit_through(&mut self, index: Index) {
         if index > self.commit {
             self.watching_gate(|raft| raft.commit = index);
+            if let Role::Follower(follower) = &mut self.role {
+                follower.commit_rose();
+            }
         }
     }
 }

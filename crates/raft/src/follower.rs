@@ -1,6 +1,7 @@
 //! Following a leader: taking its entries, and answering once they are flushed and checked.
 //!
-//! A follower has no deadline. It answers when it has more to acknowledge, or when an append brought nothing new.
+//! It answers when it has more to acknowledge, or when an append brought nothing new. A leader does not repeat the notice
+//! of a commit, so a follower that waits long for one acknowledges again. That is its only deadline.
 
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use keelway_marks::{mark, rule};
 
 use crate::dispute::Dispute;
 use crate::replica::Role;
+use crate::timing::{FIRST_REMINDER, backoff};
 use crate::{Ballot, Effect, Entry, Index, Member, Message, Raft, Standing, Term, Vacancy};
 
 /// A pre-vote that was denied only because there was a leader.
@@ -34,6 +36,9 @@ pub(crate) struct Follower<M> {
     leaderless: u32,
     owed: Owed,
     acked_sent: Index,
+    /// When to acknowledge again unless the commit index has risen, and how often it has done so in vain.
+    remind_at: Option<Duration>,
+    reminders: u8,
     /// See [`Raft::is_adrift`].
     is_adrift: bool,
 }
@@ -43,6 +48,22 @@ impl<M> Follower<M> {
         if self.owed == Owed::Nothing {
             self.owed = Owed::Ack;
         }
+    }
+
+    pub fn deadline(&self, slack: Duration) -> Option<Duration> {
+        Some(self.remind_at? + slack)
+    }
+
+    pub fn tick(&mut self, now: Duration, slack: Duration) {
+        if self.remind_at.take_if(|at| *at + slack <= now).is_some() {
+            mark("raft.commit_overdue");
+            self.reminders = self.reminders.saturating_add(1);
+            self.owe_answer();
+        }
+    }
+
+    pub fn commit_rose(&mut self) {
+        (self.remind_at, self.reminders) = (None, 0);
     }
 
     pub fn remember_denied(&mut self, at: Duration, from: M, ballot: Ballot) {
@@ -87,6 +108,8 @@ impl<M: Member> Raft<M> {
             leaderless: 0,
             owed: Owed::Nothing,
             acked_sent: 0,
+            remind_at: None,
+            reminders: 0,
             is_adrift: false,
         });
         true
@@ -194,11 +217,27 @@ impl<M: Member> Raft<M> {
         }
         let news = held > self.matched && held > last_before;
         self.matched = self.matched.max(held).max(base);
-        self.commit_through(commit.min(self.matched));
-        self.held_by_all = held_by_all;
+        self.hear_of_commit(commit, held_by_all);
         // An answer to entries that it had no room for would only have them sent again at once.
         if !news && (held == sent || !rule("raft.full_backlog_is_silent")) {
             self.owe_ack();
+        }
+    }
+
+    /// Takes the word of this term's leader.
+    pub(crate) fn hear_of_commit(&mut self, commit: Index, held_by_all: Index) {
+        let known =
+            if rule("raft.notices_commit_what_matches") { self.matched } else { self.log.last_index() };
+        self.commit_through(commit.min(known));
+        self.held_by_all = held_by_all;
+    }
+
+    /// Keeps a deadline for just as long as it has acknowledged more than it knows to be committed.
+    pub(crate) fn await_commit(&mut self, now: Duration) {
+        if let Role::Follower(follower) = &mut self.role {
+            let waits = self.commit < follower.acked_sent && rule("raft.followers_ask_for_overdue_commits");
+            let wait = backoff(self.timing.resend * FIRST_REMINDER, follower.reminders);
+            follower.remind_at = waits.then(|| follower.remind_at.unwrap_or(now + wait));
         }
     }
 

@@ -13,7 +13,7 @@ use crate::membership::Transfer;
 use crate::peer::Peer;
 use crate::replica::Role;
 use crate::timing::{Patience, SLOW_COMMIT_WAITS};
-use crate::{Config, Effect, Entry, Index, Member, Message, Progress, Raft, Standing, Term, Vacancy};
+use crate::{Config, Effect, Entry, Gate, Index, Member, Message, Progress, Raft, Standing, Term, Vacancy};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Leader<M> {
@@ -345,14 +345,28 @@ impl<M: Member> Raft<M> {
         self.is_quorum(|voter| leader.peer(voter).is_none_or(|peer| peer.answered))
     }
 
+    /// Whether `peer` can read a notice, and no commit can change what its answers are worth.
+    fn takes_notices(&self, peer: &Peer<M>) -> bool {
+        let is_settled =
+            |said: Standing| matches!(said.gate, Gate::Lifted { .. }) && self.believes(peer.member, said);
+        self.uses_notices
+            && (peer.standing.is_some_and(is_settled) || !rule("raft.gated_members_answer_commits"))
+    }
+
     /// Composes the appends that are due, and sets the deadlines for their answers.
     pub(crate) fn replicate(&mut self, now: Duration, mut may_carry: impl FnMut(M, u64) -> bool) {
         let Role::Leader(leader) = &mut self.role else { return };
         let (term, commit, held_by_all) = (self.vote.term, self.commit, self.held_by_all);
-        for peer in &mut leader.peers {
+        let mut peers = std::mem::take(&mut leader.peers);
+        for peer in &mut peers {
+            peer.takes_notices = self.takes_notices(peer);
+            peer.note_commit(now, commit, self.log.last_index());
             let takes_tail =
                 self.log.config().is_voter(peer.member) || !rule("raft.learners_get_committed_only");
             let limit = if takes_tail { self.log.last_index() } else { commit };
+            if peer.take_notice(limit, commit) {
+                self.send(peer.member, Message::Notice { term, commit, held_by_all });
+            }
             while let Some((prev_index, entries)) =
                 peer.next_append(&self.log, limit, commit, &self.timing, &mut may_carry)
             {
@@ -361,6 +375,9 @@ impl<M: Member> Raft<M> {
                 self.effects.push(Effect::Send { to: peer.member, message });
             }
             peer.plan(now, limit, commit, &self.timing, self.slack);
+        }
+        if let Role::Leader(leader) = &mut self.role {
+            leader.peers = peers;
         }
         self.hand_over_if_ready();
     }

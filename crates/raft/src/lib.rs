@@ -9,7 +9,7 @@
 //!   long as one member that held it still does.
 //! - Whatever must wait for a flush is held back here, so the host may send each message at once.
 //! - Messages may be lost, repeated or reordered, and none causes a panic.
-//! - An idle replica has no deadline and sends nothing.
+//! - An idle replica has no deadline and sends nothing. A lone entry costs a follower an append, an answer and a notice.
 //!
 //! # What the host owes
 //! - **Failure detection.** There are no heartbeats. Call [`Raft::suspect`] whenever [`Raft::leader`] names a

@@ -33,7 +33,7 @@ pub enum Message<M> {
         candidate: StartId,
         standing: Standing,
     },
-    /// With no entries it is a probe or a commit notice, and is answered at once.
+    /// With no entries it is a probe, and is answered at once.
     Append {
         term: Term,
         prev_index: Index,
@@ -83,6 +83,15 @@ pub enum Message<M> {
     Stranded {
         standing: Standing,
     },
+    /// It counts only with a member that follows its sender in `term`, and that one does not answer.
+    /// See [`Raft::use_notices`].
+    ///
+    /// [`Raft::use_notices`]: crate::Raft::use_notices
+    Notice {
+        term: Term,
+        commit: Index,
+        held_by_all: Index,
+    },
 }
 
 impl<M> Message<M> {
@@ -93,6 +102,7 @@ impl<M> Message<M> {
             Self::PreVoteAnswer { term, .. }
             | Self::VoteGranted { term, .. }
             | Self::Append { term, .. }
+            | Self::Notice { term, .. }
             | Self::Ack { term, .. }
             | Self::Miss { term, .. }
             | Self::Stale { term }

@@ -2,6 +2,9 @@
 //!
 //! Entries are streamed without waiting, up to a limit in bytes. After a miss or a long silence the leader only
 //! probes, until an answer shows where the logs match. So a dead member costs one small message in each backoff.
+//!
+//! A commit that has no entries to ride on goes in a notice, once. A member that is not yet counted gets a probe instead,
+//! since the commit may lift its gate, which only its answer shows.
 
 use std::time::Duration;
 
@@ -25,10 +28,11 @@ pub struct Progress {
     pub heard_at: Duration,
 }
 
-/// The append to send at the next drain, whatever else is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What to send at the next drain, whatever else is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Due {
     Nothing,
+    Commit,
     Empty,
     WithEntries,
 }
@@ -51,6 +55,10 @@ pub(crate) struct Peer<M> {
     settled: Index,
     commit_sent: Index,
     commit_known: Index,
+    /// It is being asked where it stands.
+    owes_answer: bool,
+    /// Whether a commit may go to it in a notice.
+    pub takes_notices: bool,
     /// The latest commit index, when it came, and how many came closely before it.
     last_commit: (Index, Duration, u8),
     due: Due,
@@ -79,6 +87,8 @@ impl<M: Member> Peer<M> {
             settled: sent,
             commit_sent: 0,
             commit_known: 0,
+            owes_answer: false,
+            takes_notices: false,
             last_commit: (0, now, 0),
             due: Due::Empty,
             silences: 0,
@@ -96,7 +106,7 @@ impl<M: Member> Peer<M> {
 
     /// Asks where it stands, and goes on asking until it answers.
     pub fn probe(&mut self) {
-        (self.commit_known, self.silences, self.resend_at) = (0, 0, None);
+        (self.owes_answer, self.silences, self.resend_at) = (true, 0, None);
         self.ask();
     }
 
@@ -109,9 +119,7 @@ impl<M: Member> Peer<M> {
     }
 
     pub fn ask(&mut self) {
-        if self.due == Due::Nothing {
-            self.due = Due::Empty;
-        }
+        self.due = self.due.max(Due::Empty);
     }
 
     /// Returns whether it has just come to count as silent.
@@ -123,7 +131,7 @@ impl<M: Member> Peer<M> {
             self.ask();
         }
         if self.notice_at.take_if(|at| *at <= now).is_some() {
-            self.ask();
+            self.due = self.due.max(Due::Commit);
         }
         is_overdue && self.silences == SILENCES
     }
@@ -145,7 +153,7 @@ impl<M: Member> Peer<M> {
             self.commit_known = 0;
         }
         (self.standing, self.heard_at, self.answered) = (Some(standing), now, true);
-        (self.silences, self.resend_at, self.is_cut_off) = (0, None, false);
+        (self.silences, self.resend_at, self.is_cut_off, self.owes_answer) = (0, None, false, false);
     }
 
     fn lower_mark(&mut self, index: Index) {
@@ -156,6 +164,10 @@ impl<M: Member> Peer<M> {
 
     pub fn on_ack(&mut self, now: Duration, standing: Standing, held: Index, acked: Index, commit: Index) {
         let (resend_at, is_news) = (self.resend_at, acked > self.matched || held >= self.sent);
+        // An answer that brings more may only have crossed the notice.
+        if self.takes_notices && acked <= self.matched && commit < acked {
+            self.commit_sent = self.commit_sent.min(commit);
+        }
         self.heard(now, standing);
         // Answers that bring nothing must not put off the question that would find the gap.
         self.resend_at = resend_at.filter(|_| !is_news && rule("raft.empty_answers_delay_nothing"));
@@ -199,6 +211,33 @@ impl<M: Member> Peer<M> {
             (self.next_catch_up_at, self.is_catching_up) = (now + timing.resend, true);
         }
         wanted
+    }
+
+    /// Notes the leader's commit index. The first for a while waits for no lull if the log ends with it, since a next
+    /// entry is unlikely, and the wait would cost the leader a wake-up.
+    pub fn note_commit(&mut self, now: Duration, commit: Index, last_index: Index) {
+        let (last, at, run) = self.last_commit;
+        if last < commit {
+            let run = if now < at + STEADY_LULL { run.saturating_add(1) } else { 0 };
+            self.last_commit = (commit, now, run);
+            let is_alone = run == 0 && commit == last_index;
+            if is_alone
+                && self.takes_notices
+                && self.awaits_notice(commit)
+                && rule("raft.lone_commits_go_at_once")
+            {
+                self.due = self.due.max(Due::Commit);
+            }
+        }
+    }
+
+    /// Whether a notice is to go now, in place of an append that would have no entries.
+    pub fn take_notice(&mut self, limit: Index, commit: Index) -> bool {
+        let goes = self.due == Due::Commit && self.takes_notices && !self.probing && self.sent >= limit;
+        if goes {
+            (self.due, self.commit_sent, self.notice_at) = (Due::Nothing, commit, None);
+        }
+        goes
     }
 
     /// The next append to send, as the index that it follows and its entries, which stop at `limit`.
@@ -247,19 +286,15 @@ impl<M: Member> Peer<M> {
         !self.probing && self.commit_sent < commit
     }
 
-    /// Keeps a deadline for just as long as the member lacks entries or the commit index.
+    /// Keeps a deadline for just as long as the member lacks entries, owes an answer, or is owed the commit index.
     pub fn plan(&mut self, now: Duration, limit: Index, commit: Index, timing: &Timing, slack: Duration) {
-        let lacks_commit = self.commit_known < commit && rule("raft.commit_notice_is_acked");
-        if self.probing || self.matched < limit || lacks_commit {
+        let is_asked = self.owes_answer || (self.commit_known < commit && !self.takes_notices);
+        if self.probing || self.matched < limit || (is_asked && rule("raft.commit_notice_is_acked")) {
             // When every node is late, questions only add to what makes it so.
             let least = slack.min(backoff(timing.resend, 2));
             self.resend_at.get_or_insert(now + backoff(timing.resend, self.silences).max(least));
         } else {
             self.resend_at = None;
-        }
-        let (last, at, run) = self.last_commit;
-        if last < commit {
-            self.last_commit = (commit, now, if now < at + STEADY_LULL { run.saturating_add(1) } else { 0 });
         }
         if self.awaits_notice(commit) {
             let lull = if self.last_commit.2 < STEADY_COMMITS { COMMIT_LULL } else { STEADY_LULL };

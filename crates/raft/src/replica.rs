@@ -53,6 +53,7 @@ pub struct Raft<M> {
     pub(crate) rejection: Option<Box<Rejection>>,
     pub(crate) vacancy: Vacancy,
     pub(crate) stands_last: bool,
+    pub(crate) uses_notices: bool,
     pub(crate) timing: Timing,
     pub(crate) slack: Duration,
     pub(crate) patience: Patience,
@@ -97,6 +98,7 @@ impl<M: Member> Raft<M> {
             rejection: None,
             vacancy: Vacancy::Start,
             stands_last: false,
+            uses_notices: false,
             timing,
             slack: Duration::ZERO,
             patience: Patience::default(),
@@ -131,6 +133,14 @@ impl<M: Member> Raft<M> {
                     self.on_append((prev_index, prev_term), entries, commit, held_by_all);
                 }
             }
+            Message::Notice { commit, held_by_all, .. }
+                if (current && from_leader) || !rule("raft.notices_count_in_their_term") =>
+            {
+                self.hear_of_commit(commit, held_by_all)
+            }
+            Message::Notice { term, .. } if term < self.vote.term => {
+                self.send(from, Message::Stale { term: self.vote.term })
+            }
             Message::Ack { term, .. } | Message::Miss { term, .. } | Message::Doubt { term }
                 if !(current && self.is_leader()) =>
             {
@@ -156,6 +166,7 @@ impl<M: Member> Raft<M> {
                 self.vacancy = Vacancy::Handover;
             }
             Message::VoteGranted { .. }
+            | Message::Notice { .. }
             | Message::Stale { .. }
             | Message::Resign { .. }
             | Message::TakeOver { .. } => {}
@@ -168,11 +179,17 @@ impl<M: Member> Raft<M> {
         self.slack = slack;
     }
 
+    /// Whether every member can read a [`Message::Notice`]. Until then a leader sends each commit in a probe, and repeats
+    /// that until it is answered.
+    pub fn use_notices(&mut self, uses_notices: bool) {
+        self.uses_notices = uses_notices;
+    }
+
     /// Acts on the deadlines that have passed. It may be called at any time.
     pub fn tick(&mut self, now: Duration) {
-        match self.role {
+        match &mut self.role {
             Role::Seeker(_) => self.tick_seeker(now),
-            Role::Follower(_) => {}
+            Role::Follower(follower) => follower.tick(now, self.slack),
             Role::Leader(_) => self.tick_leader(now),
         }
     }
@@ -181,7 +198,7 @@ impl<M: Member> Raft<M> {
     pub fn deadline(&self) -> Option<Duration> {
         match &self.role {
             Role::Seeker(seeker) => seeker.deadline(self.slack),
-            Role::Follower(_) => None,
+            Role::Follower(follower) => follower.deadline(self.slack),
             Role::Leader(leader) => leader.deadline(self.slack),
         }
     }
@@ -197,7 +214,10 @@ impl<M: Member> Raft<M> {
         self.answer_vote();
         match self.role {
             Role::Seeker(_) => {}
-            Role::Follower(_) => self.answer_leader(),
+            Role::Follower(_) => {
+                self.answer_leader();
+                self.await_commit(now);
+            }
             Role::Leader(_) => self.replicate(now, may_carry),
         }
         std::mem::take(&mut self.effects)

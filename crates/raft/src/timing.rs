@@ -6,7 +6,9 @@ use keelway_marks::rule;
 
 /// Waits stop doubling here, unless their base is longer.
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
-/// How long a commit index waits for an append to ride on.
+/// A follower waits this many times `resend` for a commit before it acknowledges again. A broken link is noticed sooner.
+pub(crate) const FIRST_REMINDER: u32 = 4;
+/// How long a commit index waits for an append to ride on, unless it is the first for a while.
 pub(crate) const COMMIT_LULL: Duration = Duration::from_millis(5);
 /// It waits this long instead after so many commits in a row that each came within that time of the last.
 pub(crate) const STEADY_LULL: Duration = Duration::from_millis(60);

@@ -211,6 +211,9 @@ impl World {
     }
 
     fn send_to_peer(&mut self, node: usize, key: PublicKey, message: &PeerMessage) {
+        if let Some(parts) = self.parts_to_sift(node, message) {
+            return parts.iter().for_each(|part| self.send_to_peer(node, key, part));
+        }
         let (peer, is_bulk) = (self.node_with(key), message.is_bulk());
         let Some(process) = &self.hosts[node].process else { return };
         let (Some(peer), true) = (peer, process.peers.contains(&key)) else {

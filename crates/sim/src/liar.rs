@@ -44,7 +44,8 @@ pub(crate) fn is_for_readers(message: &PeerMessage) -> bool {
 
 impl Overheard {
     pub(crate) fn parse(from: usize, to: usize, bytes: &[u8]) -> Option<Self> {
-        raft_wire(bytes).map(|(_, committee, .., message)| Self { from, to, committee, message })
+        let first = decode::<PeerMessage>(bytes).ok()?.parts().into_iter().next()?;
+        raft_wire(&encode(&first)).map(|(_, committee, .., message)| Self { from, to, committee, message })
     }
 
     /// Those of an append.

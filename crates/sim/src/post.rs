@@ -104,10 +104,31 @@ pub struct Letter {
     pub body: Vec<u8>,
 }
 
+impl Letter {
+    /// Whether it is of this kind, or stands for several messages of which one is.
+    pub fn holds(&self, kind: &str) -> bool {
+        let message = Kind::named(self.kind).message(blank_envelope(), &self.body);
+        self.kind == kind
+            || message.is_some_and(|message| message.parts().iter().any(|part| name_of(part) == kind))
+    }
+}
+
+fn name_of(message: &PeerMessage) -> &'static str {
+    &Kind::split(&encode(message)).0.name
+}
+
 impl World {
     /// The messages that nodes have sent since the last call. The first call starts the record.
     pub fn take_letters(&mut self) -> Vec<Letter> {
         self.letters.replace(Vec::new()).unwrap_or_default()
+    }
+
+    /// The parts of a message that stands for several, if its sender withholds one of those.
+    pub(crate) fn parts_to_sift(&self, from: usize, message: &PeerMessage) -> Option<Vec<PeerMessage>> {
+        let withholds = &self.hosts[from].withholds;
+        let is_withheld = |part: &PeerMessage| withholds.contains(&name_of(part));
+        let parts = (!withholds.is_empty()).then(|| message.clone().parts())?;
+        (parts.len() > 1 && parts.iter().any(is_withheld)).then_some(parts)
     }
 
     /// Returns whether the message goes, which it does unless its sender withholds that kind.

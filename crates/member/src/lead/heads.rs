@@ -1,11 +1,10 @@
 //! Sends the members the certificates that they store with their [heads](crate::heads).
 //!
 //! They go together, a few times a second, and a certificate is left out if later ones cover all that it does. So one
-//! busy namespace costs a member ten certificates a second, however many batches it fills. At a lull they go with
-//! the notice of the last commit, so that a member stores both in one flush.
+//! busy namespace costs a member ten certificates a second, however many batches it fills. At a lull they go in one
+//! message with the notice of the last commit, so that a member stores both together.
 
 use crate::host::Host;
-use crate::messages::peer::MemberMessage;
 use crate::replica::Replica;
 use foldhash::HashMap;
 use keelway_format::{Certificate, NsId};
@@ -47,8 +46,8 @@ impl Unsent {
         certificates.sort_unstable_by_key(|certificate| certificate.statement.index);
         certificates.dedup_by_key(|certificate| certificate.statement.index);
         let others = replica.raft.config().members().filter(|member| *member != replica.seat.member);
-        for member in others.filter(|_| rule("core.every_member_gets_certificates")) {
-            host.out.post(replica.envelope(member), MemberMessage::Heads(certificates.clone()));
+        for member in Vec::from_iter(others.filter(|_| rule("core.every_member_gets_certificates"))) {
+            replica.send_heads(member, certificates.clone(), host);
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod cold;
 pub(crate) mod copies;
 pub(crate) mod early;
 pub mod introduction;
+pub(crate) mod joined;
 pub(crate) mod ledger;
 pub(crate) mod loans;
 pub(crate) mod manifest;

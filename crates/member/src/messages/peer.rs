@@ -4,6 +4,7 @@
 
 use super::batch::Batch;
 use super::copies::{End, Leave};
+use super::joined::{Ack, Notice};
 use super::ledger::Ledger;
 use super::manifest::Manifest;
 use super::notes::{Forward, Report, Sounding, Spent, TicketCursor, Word};
@@ -47,7 +48,14 @@ impl PeerMessage {
 
     /// Whether its sender need not learn that it has come: the other node asks again, or it is soon repeated.
     pub fn needs_no_receipt(&self) -> bool {
-        matches!(self.0, Message::Pong | Message::Report(_) | Message::RosterSize(..) | Message::Clock(_))
+        matches!(
+            self.0,
+            Message::Pong
+                | Message::Report(_)
+                | Message::RosterSize(..)
+                | Message::Clock(_)
+                | Message::Member(_, MemberMessage::Acked(..) | MemberMessage::Committed(..))
+        )
     }
 
     /// Whether its sender may be a colleague, to whom the time is told now and then. A gateway and its member have no use
@@ -325,6 +333,10 @@ pub enum MemberMessage {
     ThisFar(super::notes::Extent),
     /// From the leader of a busy committee, at each review: this member, which is one of the two, keeps pausing.
     Unsteady(Member),
+    /// Raft's acknowledgement, and what `Signed` would say of these batches in its term. It needs version 13.
+    Acked(Ack, Vec<(Index, Signature)>),
+    /// Raft's notice of a commit, and what `Heads` would say. It needs version 13.
+    Committed(Notice, Vec<Arc<Certificate>>),
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.

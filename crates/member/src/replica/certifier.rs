@@ -13,7 +13,6 @@
 use crate::frontend::Awaited;
 use crate::heads::Heads;
 use crate::host::Host;
-use crate::messages::peer::{Envelope, MemberMessage};
 use keelway_flow::Stage;
 use keelway_format::{Certificate, Claim, Member, NsId, Purpose, Signature, Statement, verify_each};
 use keelway_marks::{mark, rule};
@@ -106,16 +105,17 @@ impl Certifier {
         {}
     }
 
-    /// Sends signatures for the batches that this member has acknowledged.
-    pub fn sign(&mut self, raft: &Raft<Member>, host: &mut Host) {
+    /// Signs the batches that this member has acknowledged. Returns what to send to whom now, under Raft's present term
+    /// and standing.
+    pub fn sign(&mut self, raft: &Raft<Member>, host: &mut Host) -> Vec<(Member, Index, Signature)> {
         self.enter(raft.term());
-        let (me, term, standing) = (raft.me(), self.term, raft.standing());
+        let (me, standing, mut signed) = (raft.me(), raft.standing(), Vec::new());
         let counts = (!raft.gated() && raft.believes(me, standing)) || !rule("core.signers_apply_the_gate");
         let Some(leader) = raft.leader().filter(|_| counts && host.view.may_sign) else {
-            return;
+            return signed;
         };
         while let Some((statement, signature, checked_at)) = self.unsigned.front_mut() {
-            let (Statement { committee, index, .. }, config) = (*statement, raft.config_at(statement.index));
+            let (Statement { index, .. }, config) = (*statement, raft.config_at(statement.index));
             if !config.is_voter(me) {
                 self.unsigned.pop_front();
                 continue;
@@ -124,7 +124,7 @@ impl Certifier {
             let sign = || host.key.sign(Purpose::Batch, &statement.digest(host.directory.network()));
             let signature = *signature.get_or_insert_with(sign);
             if index > raft.acked() && rule("core.signatures_wait_for_the_flush") {
-                return;
+                break;
             }
             host.out.trace.ended(Stage::MemberFlush, *checked_at, host.now.elapsed);
             self.unsigned.pop_front();
@@ -139,14 +139,11 @@ impl Certifier {
                         raft,
                     );
                 } else {
-                    let signed = MemberMessage::Signed { term, index, standing, signature };
-                    host.out.post(
-                        Envelope { committee, from: me, to, era: host.directory.era_at(&committee) },
-                        signed,
-                    );
+                    signed.push((to, index, signature));
                 }
             }
         }
+        signed
     }
 
     pub fn on_signed(

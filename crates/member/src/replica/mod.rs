@@ -17,6 +17,7 @@ mod inheritance;
 mod ledger;
 mod offers;
 mod old_uses;
+mod outgoing;
 mod pipeline;
 mod room;
 mod rounds;
@@ -89,6 +90,7 @@ pub struct Replica {
     slots: VecDeque<Slot>,
     checked: usize,
     certifier: Certifier,
+    outgoing: outgoing::Outgoing,
     trips: trips::Trips,
     /// Raft's latest ticket at each place in the journal that is not flushed yet.
     tickets: VecDeque<(Pos, u64)>,
@@ -174,6 +176,7 @@ impl Replica {
             slots,
             checked: 0,
             certifier,
+            outgoing: Default::default(),
             trips: trips::Trips::default(),
             tickets: VecDeque::new(),
             lead: None,
@@ -384,10 +387,14 @@ impl Replica {
                 is_unapproved = !self.may_append((*prev_index, *prev_term), entries, host);
             }
         }
-        if let keelway_raft::Message::Append { prev_index, entries, commit, .. } = &message
-            && entries.is_empty()
-            && prev_index <= commit
-        {
+        let is_all_committed = match &message {
+            keelway_raft::Message::Append { prev_index, entries, commit, .. } => {
+                entries.is_empty() && prev_index <= commit
+            }
+            keelway_raft::Message::Notice { commit, .. } => self.raft.last_index() <= *commit,
+            _ => false,
+        };
+        if is_all_committed {
             host.link.liveness.settled(from.node, self.committee, &host.tuning);
         }
         if too_early || is_unapproved {
@@ -459,6 +466,7 @@ impl Replica {
     pub fn advance(&mut self, host: &mut Host) {
         let now = host.now.elapsed;
         (self.wake_at, self.due_at) = (None, None);
+        self.raft.use_notices(outgoing::may_join(host));
         self.allow_slack(host);
         while let Some((_, ticket)) = self.tickets.pop_front_if(|(end, _)| *end <= host.storage.flushed) {
             self.raft.flushed(now, ticket);
@@ -484,7 +492,7 @@ impl Replica {
         if self.check(host) {
             self.perform_effects(host);
         }
-        self.certifier.sign(&self.raft, host);
+        self.sign(host);
         self.apply(host);
         if self.deliver(host) {
             self.perform_effects(host);
@@ -530,6 +538,7 @@ impl Replica {
             self.lead = Some(lead);
             self.perform_effects(host);
         }
+        self.send_the_rest(host);
         self.drive_inheritance(host);
         self.drive_frontend(host);
         self.drive_heads(host);
@@ -555,15 +564,8 @@ impl Replica {
             |to: Member, bytes| host.link.windows.take(to.node, committee, bytes, window, host.now.elapsed);
         for effect in self.raft.drain_within(host.now.elapsed, may_carry) {
             let (step, body, ticket) = match effect {
-                Effect::Send { to, mut message } => {
-                    // It could never save its own vote, and each of its tries would hold the others back.
-                    if matches!(message, keelway_raft::Message::PreVote(_))
-                        && host.link.watchdog.hangs(crate::Lane::Journal, host.now.elapsed)
-                        && rule("core.hung_journals_do_not_campaign")
-                    {
-                        message = keelway_raft::Message::Seek;
-                    }
-                    host.out.post(self.envelope(to), MemberMessage::Raft(message));
+                Effect::Send { to, message } => {
+                    self.send_raft(to, message, host);
                     continue;
                 }
                 Effect::CatchUp { member } => {

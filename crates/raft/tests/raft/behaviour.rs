@@ -34,6 +34,28 @@ fn under_load_an_entry_costs_one_append_and_one_ack_for_each_follower() {
 }
 
 #[test]
+fn a_lone_entry_costs_each_follower_an_append_an_ack_and_a_notice_and_leaves_no_deadline() {
+    let mut world = World::led_by_a(&[A, B, C, D, E]);
+    world.run(ms(1000));
+    world.sent.clear();
+    let index = world.write(A, "x").unwrap();
+    assert_eq!(world.sent.len(), 4 * 3);
+    let is_done = |raft: &Raft<Name>| raft.commit() == index && raft.deadline().is_none();
+    assert!(world.up().iter().all(|name| is_done(world.raft(*name))));
+}
+
+#[test]
+fn an_ack_that_crosses_the_notice_calls_for_no_second() {
+    let mut world = World::led_by_a(&[A, B, C]);
+    world.run(ms(1000));
+    world.network = Box::new(|packet| vec![ms(if packet.from == C { 30 } else { 1 })]);
+    world.sent.clear();
+    world.write(A, "x");
+    world.run(ms(10_000));
+    assert_eq!(world.sent.len(), 2 * 3);
+}
+
+#[test]
 fn a_lone_member_commits_after_its_own_flush() {
     let mut world = World::led_by_a(&[A]);
     world.node(A).slow_disk = true;

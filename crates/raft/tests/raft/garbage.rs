@@ -50,7 +50,7 @@ impl Nonsense {
             last_index: index,
             generation: second,
         };
-        match self.0.random_range(0..17) {
+        match self.0.random_range(0..18) {
             0 => Message::PreVote(ballot),
             1 => Message::PreVoteAnswer {
                 term: self.near(raft.term().saturating_add(1)),
@@ -69,6 +69,7 @@ impl Nonsense {
             10 => Message::Resign { term },
             11 => Message::TakeOver { term },
             12 => Message::Stranded { standing },
+            13 => Message::Notice { term, commit, held_by_all: second },
             _ => {
                 let entries = (0..self.0.random_range(0..3))
                     .map(|_| Entry {

@@ -177,6 +177,8 @@ fn run(seed: u64) -> Verdict {
     let size = *[3, 3, 5].choose(&mut rng).unwrap();
     let founders: Vec<Name> = (A..).take(size).collect();
     let mut world = World::founded(&founders, seed);
+    // In these runs, each member that restarts goes back to the way of the version before.
+    world.uses_notices = !seed.is_multiple_of(4);
     let (loss, delay_us) = (*[0.0, 0.02, 0.2].choose(&mut rng).unwrap(), 100 << rng.random_range(0..9));
     let mut network_rng = ChaCha8Rng::seed_from_u64(!seed);
     world.network = Box::new(move |_| {
@@ -224,6 +226,7 @@ fn random_faults_break_no_promise() {
         "raft.stranger_claims_to_lead",
         "raft.pre_vote_reconsidered",
         "raft.stepped_down",
+        "raft.commit_overdue",
     ] {
         assert!(reached.contains(mark), "{mark} was never reached");
     }

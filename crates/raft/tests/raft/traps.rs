@@ -394,14 +394,63 @@ fn trap_30_followers_learn_that_a_live_leader_leads_no_more() {
 #[test]
 fn trap_30_a_lost_commit_notice_is_sent_again() {
     const STRANDED: &str = "a follower never learns of a commit";
-    needs("raft.commit_notice_is_acked", STRANDED, || {
+    let script = |uses_notices| {
         let mut world = World::led_by_a(&[A, B, C]);
+        world.act(A, |raft, _| raft.use_notices(uses_notices));
+        world.lose(|packet| packet.from == A && !packet.carries_entries());
         let index = world.write(A, "x").unwrap();
-        world.lose(|_| true);
         world.run(ms(50));
         world.lose(|_| false);
         world.run(ms(1000));
         demand(world.raft(B).commit() == index, STRANDED)
+    };
+    needs("raft.commit_notice_is_acked", STRANDED, || script(false));
+    needs("raft.followers_ask_for_overdue_commits", STRANDED, || script(true));
+}
+
+#[test]
+fn a_member_whose_gate_a_commit_lifts_says_so() {
+    const UNCOUNTED: &str = "an idle leader never counts a member that has rejoined";
+    needs("raft.gated_members_answer_commits", UNCOUNTED, || {
+        let mut world = World::led_by_a(&[A, B, C]);
+        world.run(ms(1000));
+        world.reboot(C);
+        world.run(ms(10_000));
+        demand(world.raft(A).counts(C), UNCOUNTED)
+    });
+}
+
+/// A has an entry of its own where B and C have committed another, and now follows B.
+fn deposed_with_a_tail() -> World {
+    let mut world = World::led_by_a(&[A, B, C]);
+    world.only(&[A]);
+    world.write(A, "never committed");
+    world.only(&[B, C]);
+    assert!(world.elect(B));
+    world.only(&[A, B, C]);
+    world
+}
+
+#[test]
+fn a_notice_commits_no_tail_of_another_leader() {
+    needs("raft.notices_commit_what_matches", FORKED, || {
+        let mut world = deposed_with_a_tail();
+        let (term, commit) = (world.raft(B).term(), world.raft(B).commit());
+        assert!(world.act(A, |raft, now| raft.follow(now, B, term)));
+        world.act(A, |raft, now| raft.step(now, B, Message::Notice { term, commit, held_by_all: 0 }));
+        world.verdict()?;
+        world.heal()
+    });
+}
+
+#[test]
+fn a_notice_of_a_later_term_commits_nothing() {
+    needs("raft.notices_count_in_their_term", FORKED, || {
+        let mut world = deposed_with_a_tail();
+        let (term, commit) = (world.raft(B).term(), world.raft(B).commit());
+        world.act(A, |raft, now| raft.step(now, B, Message::Notice { term, commit, held_by_all: 0 }));
+        world.verdict()?;
+        world.heal()
     });
 }
 

@@ -65,6 +65,8 @@ pub struct World {
     pub nodes: BTreeMap<Name, Node>,
     pub judge: Judge,
     pub network: Network,
+    /// For the replicas that start from now on.
+    pub uses_notices: bool,
     /// Every packet sent, whether or not it arrived.
     pub sent: Vec<Packet>,
     in_flight: BTreeMap<(Duration, u64), Packet>,
@@ -81,6 +83,7 @@ impl World {
             nodes: BTreeMap::new(),
             judge: Judge::default(),
             network: Box::new(|_| vec![Duration::ZERO]),
+            uses_notices: true,
             sent: Vec::new(),
             in_flight: BTreeMap::new(),
             serial: seed << 32,
@@ -139,7 +142,8 @@ impl World {
         let (start, entries) = (StartId([node.start; 16]), entries.into_values().collect());
         node.raft = Some(Raft::new(name, start, vote, base, entries, Timing::default(), process, now));
         node.process = process;
-        self.input(name, |_, _| ());
+        let uses_notices = self.uses_notices;
+        self.input(name, |raft, _| raft.use_notices(uses_notices));
     }
 
     /// A new start ID on the same disk.

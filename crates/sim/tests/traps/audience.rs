@@ -101,7 +101,7 @@ pub fn total(stage: &Stage, counter: impl Fn(Counters) -> u64) -> u64 {
 
 /// How many messages of this kind `from` has sent since the letters were last taken.
 pub fn count_sent(stage: &mut Stage, from: usize, kind: &str) -> usize {
-    stage.take_letters().iter().filter(|letter| letter.from == from && letter.kind == kind).count()
+    stage.take_letters().iter().filter(|letter| letter.from == from && letter.holds(kind)).count()
 }
 
 /// How many copies of a large bid the leader sends.

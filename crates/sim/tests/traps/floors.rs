@@ -101,7 +101,7 @@ fn nothing_goes_after_a_retention_is_lifted() {
             stage.hold(A, Lane::Read);
             stage.change(keep_bytes(Some(2_000)))?;
             stage.run_for(ms(100))?;
-            stage.change(keep_bytes(None))?;
+            stage.unnoticed(|stage| stage.change(keep_bytes(None)))?;
             stage.release(A);
             stage.run_for(ms(60_000))?;
             for node in [A, B, C] {

@@ -26,6 +26,26 @@ fn sent(stage: &mut Stage, kinds: &[&str]) -> usize {
     count
 }
 
+/// What the members send each other for one write, until long after it. Their reviews are left out.
+fn letters_of_a_lone_write(mut stage: Stage) -> Result<Vec<&'static str>, Failure> {
+    stage.bid(A, "alone")?;
+    stage.run_for(ms(5_000))?;
+    let is_review = |kind| ["HowAreYou", "Report", "RosterSize", "Clock", "Generations"].contains(&kind);
+    let mut kinds =
+        Vec::from_iter(stage.take_letters().iter().map(|one| one.kind).filter(|kind| !is_review(*kind)));
+    kinds.sort_unstable();
+    println!("There are {kinds:?}.");
+    stage.end().map(|()| kinds)
+}
+
+#[test]
+fn a_lone_write_costs_each_follower_a_batch_a_signature_and_a_notice() {
+    needs("core.signatures_ride_on_acknowledgements", "three messages", || {
+        let floor = [["Acked"; 4], ["Committed"; 4], ["Raft"; 4]].concat();
+        expect(letters_of_a_lone_write(at_rest()?)? == floor, "each follower costs three messages")
+    });
+}
+
 #[test]
 fn a_lone_write_costs_each_member_two_flushes() {
     needs("core.heads_share_the_commits_flush", "two flushes", || {

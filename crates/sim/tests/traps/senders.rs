@@ -37,7 +37,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Watch", "Unwatch", "Resume", "Cover"], &[]),
     (Anybody, &["Resend"], &["Resent"]),
     (Anybody, &["Ask", "Probe", "Copies", "Who", "Whose"], &["Serving", "Reask", "Chain"]),
-    (Member, &["Raft"], &["Missing", "Chain", "Raft"]),
+    (Member, &["Raft", "Acked", "Committed"], &["Missing", "Chain", "Raft"]),
     (Member, &["Forward"], &["Raft"]),
     (Member, &["Approved", "IsVouchedFor"], &[]),
     (Leader, &["Propose"], &[]),
@@ -132,7 +132,7 @@ fn each_kind_comes_from_the_wrong_node() -> Verdict {
                 let is_harmless = |letter: &Letter| {
                     let is_answer = letter.to == forger && answers.contains(&letter.kind);
                     // A member asks the others about a stranger that talks Raft, in case it has missed a move.
-                    let is_inquiry = (*kind, letter.kind) == ("Raft", "WhoIs");
+                    let is_inquiry = ["Raft", "Acked", "Committed"].contains(kind) && letter.kind == "WhoIs";
                     is_answer || is_inquiry || letter.from == STRANGER || BACKGROUND.contains(&letter.kind)
                 };
                 let harm = stage.take_letters().into_iter().find(|letter| !is_harmless(letter));

@@ -224,6 +224,14 @@ impl Stage {
         self.world.save(user, self.app.ns, &self.app.owner, Action::change(change))
     }
 
+    /// Runs `write`, and loses the notices of commits that leave with its receipt, as a leader does that fails just then.
+    pub fn unnoticed<T>(&mut self, write: impl FnOnce(&mut Self) -> T) -> T {
+        self.hosts.iter_mut().for_each(|host| host.withholds.push("Committed"));
+        let written = write(self);
+        self.hosts.iter_mut().for_each(|host| _ = host.withholds.pop());
+        written
+    }
+
     /// Demands a number for a bid.
     pub fn bid(&mut self, node: usize, text: &'static str) -> Result<Seq, Failure> {
         let user = self.via(node);

@@ -6,6 +6,9 @@ use keelway_protocol::{Draft, Outcome};
 use keelway_raft::Message;
 use keelway_sim::ms;
 
+/// A follower that waits for a commit asks its leader in the end, whatever else prompts it.
+const REMINDERS: &str = "raft.followers_ask_for_overdue_commits";
+
 #[test]
 fn a_node_with_no_disk_reserve_comes_to_rest() {
     needs("core.measuring_waits_for_growth", "spins", || {
@@ -34,7 +37,7 @@ fn a_member_that_was_removed_unawares_can_join_a_child() {
     holds(script);
     // The parent's new leader would also tell C, in its own time.
     keelway_marks::without_rule("core.former_members_are_told", || {
-        unannounced(|| needs("core.stale_parents_ask_their_leader", STUCK, script))
+        unannounced(|| needs_beside(REMINDERS, "core.stale_parents_ask_their_leader", STUCK, script))
     });
 }
 
@@ -66,6 +69,11 @@ fn miss_a_handover(learns_the_charter: bool) -> Verdict {
 
 #[test]
 fn a_member_that_missed_a_handover_does_not_stay_with_a_leader_that_has_left() {
+    holds(|| miss_a_handover(false));
+    keelway_marks::without_rule(REMINDERS, is_freed_by_its_own_question);
+}
+
+fn is_freed_by_its_own_question() {
     // A doubt is a question to the leader too.
     keelway_marks::without_rule("raft.rivals_end_patience", || {
         // The former leader's request for proof would end the wait too.
@@ -80,7 +88,7 @@ fn a_member_that_missed_a_handover_does_not_stay_with_a_leader_that_has_left() {
 
 #[test]
 fn a_leader_that_has_been_removed_is_heard_when_it_resigns() {
-    needs("core.removed_leaders_resign", STUCK, || miss_a_handover(true));
+    needs_beside(REMINDERS, "core.removed_leaders_resign", STUCK, || miss_a_handover(true));
 }
 
 #[test]

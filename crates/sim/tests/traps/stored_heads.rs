@@ -63,8 +63,8 @@ fn a_lone_write_costs_one_later_message_to_each_follower_and_then_nothing() {
         stage.take_letters();
         stage.bid(A, "alone")?;
         stage.run_for(ms(60_000))?;
-        let kinds = Vec::from_iter(stage.take_letters().into_iter().map(|letter| letter.kind));
-        let count = |kind| kinds.iter().filter(|one| **one == kind).count();
+        let letters = stage.take_letters();
+        let count = |kind| letters.iter().filter(|one| one.holds(kind)).count();
         expect((count("Heads"), count("Restate")) == (2, 0), "each follower gets one message")
     });
 }

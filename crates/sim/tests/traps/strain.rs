@@ -33,10 +33,16 @@ fn slow_down_disks(stage: &mut Stage, flush_ms: u64) {
     stage.hosts.iter_mut().for_each(|host| host.flush = ms(flush_ms));
 }
 
+/// The leader stops between a write's receipt and the notice of its commit, for which its followers wait.
+fn freeze_after_a_write(stage: &mut Stage) -> Verdict {
+    stage.unnoticed(|stage| stage.bid(A, "before"))?;
+    stage.freeze(A);
+    Ok(())
+}
+
 /// The leader stops just after a write, and its followers while their pings are out. They wake first.
 fn starve_the_host(stage: &mut Stage) -> Verdict {
-    stage.bid(A, "before")?;
-    stage.freeze(A);
+    freeze_after_a_write(stage)?;
     stage.run_for(ms(150))?;
     [B, C].into_iter().for_each(|node| stage.freeze(node));
     stage.run_for(ms(1000))?;
@@ -60,8 +66,7 @@ fn a_leader_that_gets_slower_and_slower_is_kept() {
     needs("core.late_answers_stretch_waits", SAME, || {
         terms_rise(0, plan(), |stage| {
             for stall_ms in [10, 280, 600, 1200] {
-                stage.bid(A, "before")?;
-                stage.freeze(A);
+                freeze_after_a_write(stage)?;
                 stage.run_for(ms(stall_ms))?;
                 stage.thaw(A);
                 stage.run_for(ms(100))?;
@@ -75,9 +80,8 @@ fn a_leader_that_gets_slower_and_slower_is_kept() {
 fn a_leader_that_overload_stalls_once_is_kept() {
     needs("core.idle_committees_wait_for_their_leader", SAME, || {
         let mut stage = Stage::new()?;
-        stage.bid(A, "before")?;
         let term = stage.term(A);
-        stage.freeze(A);
+        freeze_after_a_write(&mut stage)?;
         stage.run_for(ms(600))?;
         stage.thaw(A);
         stage.bid(D, "afterwards")?;
@@ -108,8 +112,7 @@ fn a_silent_leader_that_was_spared_is_replaced_at_the_first_request_or_soon_with
         holds(|| {
             let mut stage = Stage::new()?;
             let user = stage.via(D);
-            stage.bid(A, "before")?;
-            stage.freeze(A);
+            freeze_after_a_write(&mut stage)?;
             stage.run_for(ms(400))?;
             is_asked.then(|| send_bid(&mut stage, user, "waiting"));
             expect(leads_elsewhere_within(&mut stage, wait_ms)?, "a frozen leader is replaced")?;
@@ -126,8 +129,7 @@ fn patience_is_bounded_and_fades() {
             starve_the_host(&mut stage)?;
             stage.run_for(ms(rest_ms))?;
             let user = stage.via(D);
-            stage.bid(A, "before")?;
-            stage.freeze(A);
+            freeze_after_a_write(&mut stage)?;
             send_bid(&mut stage, user, "waiting");
             expect(leads_elsewhere_within(&mut stage, wait_ms)?, "a frozen leader is replaced")?;
             stage.end()

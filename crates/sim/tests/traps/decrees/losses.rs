@@ -350,7 +350,9 @@ fn a_revocation_that_the_survivor_does_not_know_to_be_saved_is_left_for_the_owne
         [A, B, C].into_iter().try_for_each(|survivor| {
             let mut stage = staged(two_committees(7), right())?;
             let keys = vec![stage.new_key().public()];
-            stage.change(Change::Revoke { keys, grants: keelway_format::Grants::Stand })?;
+            stage.unnoticed(|stage| {
+                stage.change(Change::Revoke { keys, grants: keelway_format::Grants::Stand })
+            })?;
             stage.run_for(ms(2))?;
             [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
             let bytes = crate::stored_heads::stopped_backup(&stage, survivor).into();

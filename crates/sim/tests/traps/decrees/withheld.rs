@@ -156,7 +156,7 @@ fn a_takeover_of_a_frozen_namespace_counts_only_under_the_latest_commitment() {
         let commit = |key: &SecretKey| Change::SetRecovery(Some(Owners::one(key.public()).commitment()));
         stage.change(commit(&leaked))?;
         stage.settle()?;
-        stage.change(commit(&fresh))?;
+        stage.unnoticed(|stage| stage.change(commit(&fresh)))?;
         stage.run_for(ms(2))?;
         [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
         stage.start(B);
