@@ -5,7 +5,7 @@ import asyncio, contextlib, ctypes, fcntl, multiprocessing, struct
 from surgekit import *
 
 # Carries IP packets between the TUN devices that it is given. Site N has the addresses 127.0.N.*, and site 0 is this
-# script, whose packets are neither delayed nor lost. Each line of its input is "LOSS SITE_THAT_IS_CUT_OFF".
+# script, whose packets are neither delayed nor lost. Each line of its input has the values of `Sites.set`.
 WIRE = r"""
 #define _GNU_SOURCE
 #include <poll.h>
@@ -14,30 +14,39 @@ WIRE = r"""
 #include <time.h>
 #include <unistd.h>
 #define HELD 16384
-static struct { double due; int to, len; unsigned char bytes[1504]; } line[HELD];
+static struct line { unsigned first, end; struct { double due; int to, len; unsigned char bytes[1504]; } held[HELD]; } lines[4];
 static double now(void) { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec + t.tv_nsec / 1e9; }
 int main(int count, char **args) {
-    double delay = atof(args[1]), loss = 0;
-    int sites = count - 2, cut = 0;
-    unsigned first = 0, end = 0;
-    struct pollfd fds[9];
+    double delay = atof(args[1]), loss = 0, jitter = 0, mbit = 0, queue = 0, busy[4] = {0};
+    int sites = count - 2, mute = 0, deaf = 0;
+    struct pollfd fds[5];
     for (int i = 0; i <= sites; i++) fds[i] = (struct pollfd){i < sites ? atoi(args[2 + i]) : 0, POLLIN};
     for (;;) {
-        for (; first != end && line[first % HELD].due <= now(); first++)
-            (void)!write(fds[line[first % HELD].to].fd, line[first % HELD].bytes, line[first % HELD].len);
-        struct timespec pause = {first == end, 250000};
+        int is_empty = 1;
+        for (struct line *line = lines; line < lines + sites; is_empty &= line->first == line->end, line++)
+            for (; line->first != line->end && line->held[line->first % HELD].due <= now(); line->first++) {
+                __auto_type packet = &line->held[line->first % HELD];
+                (void)!write(fds[packet->to].fd, packet->bytes, packet->len);
+            }
+        struct timespec pause = {is_empty, 250000};
         ppoll(fds, sites + 1, &pause, 0);
-        char text[64] = {0};
-        if (fds[sites].revents && (read(0, text, 63) <= 0 || sscanf(text, "%lf %d", &loss, &cut) != 2)) return 0;
-        for (int from = 0; from < sites; from++)
-            for (int turn = 0; fds[from].revents && turn < 256 && end - first < HELD; turn++) {
-                __auto_type packet = &line[end % HELD];
+        char text[128] = {0};
+        if (fds[sites].revents && (read(0, text, 127) <= 0 ||
+            sscanf(text, "%lf %d %d %lf %lf %lf", &loss, &mute, &deaf, &jitter, &mbit, &queue) != 6)) return 0;
+        for (int from = 0; from < sites; from++) {
+            struct line *line = &lines[from];
+            for (int turn = 0; fds[from].revents && turn < 256 && line->end - line->first < HELD; turn++) {
+                __auto_type packet = &line->held[line->end % HELD];
                 if ((packet->len = read(fds[from].fd, packet->bytes, 1504)) < 20) break;
                 int to = packet->to = packet->bytes[18];
                 if (packet->bytes[0] >> 4 != 4 || to >= sites) continue;
                 if (!from || !to) (void)!write(fds[to].fd, packet->bytes, packet->len);
-                else if (from != cut && to != cut && drand48() >= loss) packet->due = now() + delay, end++;
+                else if (from != mute && to != deaf && drand48() >= loss && busy[from] <= now() + queue) {
+                    busy[from] = (busy[from] > now() ? busy[from] : now()) + (mbit ? packet->len * 8e-6 / mbit : 0);
+                    packet->due = busy[from] + delay + jitter * drand48(), line->end++;
+                }
             }
+        }
     }
 }
 """
@@ -45,9 +54,12 @@ LIBC, NEW_NET = ctypes.CDLL(None, use_errno=True), 0x40000000
 
 
 class Sites:
-    """Network namespaces a, b and c, joined by packets of 1,500 bytes with a real delay."""
+    """Network namespaces a, b and c, joined by packets of 1,500 bytes with a real delay.
 
-    def __init__(self, round_trip, congestion):
+    Their connections start with the `congestion` control. If it `is_locked`, the kernel refuses them any other.
+    """
+
+    def __init__(self, round_trip, congestion, is_locked=False):
         Placed.sites, self.spaces, taps = self, [], []
         for site in range(4):
             site and LIBC.unshare(NEW_NET) and give_up("cannot make a network namespace")
@@ -56,10 +68,11 @@ class Sites:
             fcntl.ioctl(taps[-1], 0x400454CA, struct.pack("16sH", b"wan", 0x1001))
             sh(f"ip link set lo up && ip addr flush dev lo && ip addr add 127.0.{site}.1/24 dev lo")
             sh("ip link set wan up mtu 1500 txqueuelen 20000 && echo 1 >/proc/sys/net/ipv4/conf/wan/route_localnet")
-            sh(f"ip route add 127.0.0.0/16 dev wan src 127.0.{site}.1")
+            lock = f"congctl lock {congestion}" * is_locked
+            sh(f"ip route add 127.0.0.0/16 dev wan src 127.0.{site}.1 {lock}")
             # Clients keep to their own site's nodes.
             site and sh("ip rule add pref 1 ipproto tcp dport 7400 prohibit")
-            site and sh(f"echo {congestion} >/proc/sys/net/ipv4/tcp_congestion_control")
+            site and not is_locked and sh(f"echo {congestion} >/proc/sys/net/ipv4/tcp_congestion_control")
         self.enter(0)
         with tempfile.TemporaryDirectory() as folder:
             Path(folder, "wire.c").write_text(WIRE)
@@ -78,8 +91,15 @@ class Sites:
         finally:
             self.enter(0)
 
-    def set(self, loss=0, cut=0):
-        self.wire.stdin.write(f"{loss} {cut}\n".encode())
+    def set(self, loss=0, cut=0, mute=0, deaf=0, jitter=0, mbit=0, queue=0):
+        """`cut`, `mute` and `deaf` name a site. Each uplink carries `mbit` behind a `queue` of so many seconds."""
+        self.wire.stdin.write(f"{loss} {mute or cut} {deaf or cut} {jitter} {mbit} {queue}\n".encode())
+
+    def connections(self, site):
+        """The words that `ss` has for each connection between nodes that ends in this site."""
+        with self.inside(site):
+            text = subprocess.getoutput("ss -tinH '( sport = :7401 or dport = :7401 )'").replace("\n\t", " ")
+        return [line.split() for line in text.split("\n") if line]
 
 
 class Placed(Host):

@@ -13,32 +13,10 @@ doubled, which no queue shorter than the round trip can do. So `Braid::ask_for_m
 does not rise. Their windows shrink to a few packets, losses end in time-outs, and the whole stream waits for each.
 """
 
-import sitekit
 from sitekit import *
 
 MBIT, QUEUE_S = 100 if CONTROL else 10, 0.03
 RATE, SIZE, SECONDS, DRAIN = 20, 20000, 25, 10
-
-# Each site's packets queue for its uplink, so they no longer fall due in the order in which they came.
-DELIVER = """double t = now();
-        static double busy[9];
-        for (unsigned at = first; at != end; at++) {
-            __auto_type held = &line[at % HELD];
-            if (held->len && held->due <= t) (void)!write(fds[held->to].fd, held->bytes, held->len), held->len = 0;
-        }
-        while (first != end && !line[first % HELD].len) first++;
-"""
-QUEUE = f"""&& busy[from] < now() + {QUEUE_S}) {{
-    busy[from] = (busy[from] > now() ? busy[from] : now()) + packet->len * 8e-6 / {MBIT};
-    packet->due = busy[from] + delay, end++;
-}}"""
-wire = WIRE[: WIRE.index("for (; first != end")] + DELIVER + WIRE[WIRE.index("struct timespec pause") :]
-sitekit.WIRE = wire.replace(") packet->due = now() + delay, end++;", QUEUE)
-
-
-def connections(site):
-    with sites.inside(site):
-        return len(subprocess.getoutput("ss -tnH '( sport = :7401 or dport = :7401 )'").split("\n"))
 
 
 def p99(results):
@@ -46,6 +24,7 @@ def p99(results):
 
 
 sites = Sites(0.06, "reno")
+sites.set(mbit=MBIT, queue=QUEUE_S)
 with Network(6, found=("--no-tickets", "--members", "3")) as net:
     lot = move(net, "lot", net.nodes[:3])
     leader = net.leader(lot)
@@ -53,9 +32,9 @@ with Network(6, found=("--no-tickets", "--members", "3")) as net:
     bidders = [apart(net, node, writer(lot, 20, 100, zero, SECONDS, DRAIN)) for node in (leader, follower)]
     heavy = apart(net, net.nodes[follower.number + 2], writer(lot, RATE, SIZE, zero, SECONDS, DRAIN))
     sleep_until(zero)
-    before = connections(leader.site)
+    before = len(sites.connections(leader.site))
     sleep_until(zero + SECONDS - 2)
-    after = connections(leader.site)
+    after = len(sites.connections(leader.site))
     bids, long = [result for finished in bidders for result in finished()], heavy()
     unsaved = sum(at is None for _, at in bids + long)
     finish(

@@ -2,11 +2,13 @@
 
 It is `slight-loss-caps-committee` with ten times the loss.
 
-Cause: each connection's window is then so small that the path passes for a thin one, which gets no more connections
-(crates/node/src/peers/braid/width.rs).
+Cause: each connection's window was then so small that the path passed for a thin one, which got no more connections.
 """
 
 import runpy
+import sys
 from pathlib import Path
 
-runpy.run_path(str(Path(__file__).with_name("slight-loss-caps-committee.py")), {"LOSS": 0.01})
+# The kit starts the script afresh in new namespaces, with only its arguments.
+sys.argv.append("--heavy")
+runpy.run_path(str(Path(__file__).with_name("slight-loss-caps-committee.py")))

@@ -44,22 +44,30 @@ fn make_room_to_receive(stream: &TcpStream) -> io::Result<()> {
 #[derive(Clone, Copy, Default)]
 pub struct Path {
     /// What its congestion control lets it have in flight, and what it has.
-    pub window_bytes: usize,
-    pub flying_bytes: usize,
+    pub window_packets: usize,
+    pub flying_packets: usize,
+    /// From the first that has not arrived to the last that was sent.
+    pub unacknowledged_packets: usize,
     pub unsent_bytes: usize,
     pub packet_bytes: usize,
-    /// In all. It wraps.
+    /// In all. They wrap.
     pub delivered_packets: u32,
+    pub resent_packets: u32,
     /// How many times in a row it has waited in vain for an acknowledgement.
     pub timeouts: u8,
-    pub has_lost_packets: bool,
+    /// Since it last sent a packet, whether new or lost.
+    pub silence: Duration,
     pub round_trip: Duration,
     pub least_round_trip: Duration,
 }
 
 impl Path {
     /// On a shorter path, one connection makes up for a loss at once.
-    const LONG: Duration = Duration::from_millis(1);
+    const LONG: Duration = Duration::from_millis(2);
+    /// A connection that has been idle for a time-out starts again with this window, though the kernel shows the old.
+    const FIRST_WINDOW_PACKETS: usize = 10;
+    /// The kernel counts a silence in steps of up to this.
+    const SILENCE_STEP: Duration = Duration::from_millis(10);
 
     #[expect(unsafe_code, reason = "no safe library reads this option")]
     pub fn of(stream: &TcpStream) -> Self {
@@ -71,44 +79,52 @@ impl Path {
             libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, at, &raw mut len);
             info
         };
-        let bytes = |packets: u32| packets as usize * info.tcpi_snd_mss as usize;
         let flying =
             (info.tcpi_unacked + info.tcpi_retrans).saturating_sub(info.tcpi_sacked + info.tcpi_lost);
         Self {
-            window_bytes: bytes(info.tcpi_snd_cwnd),
-            flying_bytes: bytes(flying),
+            window_packets: info.tcpi_snd_cwnd as usize,
+            flying_packets: flying as usize,
+            unacknowledged_packets: info.tcpi_unacked as usize,
             unsent_bytes: info.tcpi_notsent_bytes as usize,
-            packet_bytes: bytes(1),
+            packet_bytes: info.tcpi_snd_mss as usize,
             delivered_packets: info.tcpi_delivered,
+            resent_packets: info.tcpi_total_retrans,
             timeouts: info.tcpi_retransmits,
-            has_lost_packets: info.tcpi_total_retrans > 0,
+            silence: Duration::from_millis(info.tcpi_last_data_sent.into()),
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
             least_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         }
     }
 
-    /// How much more would leave at once.
-    pub fn room_bytes(&self) -> usize {
-        self.window_bytes.saturating_sub(self.flying_bytes + self.unsent_bytes)
+    /// How many more packets would leave at once, after a further `silence`.
+    pub fn room_packets(&self, silence: Duration) -> usize {
+        let has_idled = self.silence + silence > self.round_trip + Duration::from_millis(200);
+        let most = if has_idled { Self::FIRST_WINDOW_PACKETS } else { usize::MAX };
+        if self.unsent_bytes > 0 {
+            0
+        } else {
+            self.window_packets.min(most).saturating_sub(self.flying_packets)
+        }
     }
 
-    /// In thousandths of a round trip, about how long so many more bytes would wait to leave.
-    pub fn wait_for(&self, bytes: usize) -> usize {
-        1000 * (self.unsent_bytes + bytes) / self.window_bytes.max(1)
+    /// Whether its window is what holds it back. A receiver that does not read leaves a window empty.
+    pub fn is_full(&self) -> bool {
+        self.unsent_bytes == 0 || self.flying_packets >= self.window_packets / 2
     }
 
-    /// Whether bytes wait for these windows. A receiver that does not read leaves a window empty.
-    pub fn are_full<'a>(paths: impl Iterator<Item = &'a Self> + Clone) -> bool {
-        let sum = |part: fn(&Self) -> usize| paths.clone().map(part).sum::<usize>();
-        sum(|path| path.unsent_bytes) > sum(Self::room_bytes)
-            && sum(|path| path.flying_bytes) >= sum(|path| path.window_bytes) * 3 / 4
+    pub fn is_long(&self) -> bool {
+        self.least_round_trip >= Self::LONG
     }
 
-    /// Whether its window may be small from random losses. A long queue shows a path that is itself full.
-    pub fn is_lossy(&self) -> bool {
-        self.has_lost_packets
-            && self.least_round_trip >= Self::LONG
-            && self.round_trip < 2 * self.least_round_trip
+    /// The present round trip, unless a long queue makes that.
+    pub fn usual_round_trip(&self) -> Duration {
+        self.round_trip.min(self.least_round_trip * 3 / 2).max(Self::LONG)
+    }
+
+    /// Whether its last packets should have arrived. Only a timer finds that those are lost, after 200 ms or more.
+    pub fn is_stalled(&self) -> bool {
+        self.unacknowledged_packets > 0
+            && (self.timeouts > 0 || self.silence > self.round_trip * 5 / 4 + Self::SILENCE_STEP)
     }
 
     /// Whether nothing gets through. A peer that is only frozen has its kernel answer for it.
@@ -116,8 +132,32 @@ impl Path {
         self.timeouts >= 2
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.flying_bytes + self.unsent_bytes == 0 && self.timeouts == 0
+    /// At least what has not been acknowledged.
+    pub fn unsettled_bytes(&self) -> usize {
+        self.unacknowledged_packets * self.packet_bytes + self.unsent_bytes
+    }
+}
+
+/// What a connection between nodes needs of its congestion control. `journal/cold-links.md` has the figures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Control {
+    /// It sends each batch at once. BBR paces them, and pauses for 200 ms in every 10 s.
+    Steady,
+    /// It keeps its rate when packets are lost at random.
+    Tolerant,
+}
+
+impl Control {
+    /// A host may refuse an ordinary user all but its default and reno. The connection then goes on as it was.
+    pub fn ask_for(self, stream: &TcpStream) {
+        let socket = SockRef::from(stream);
+        let names: &[&[u8]] = match (self, socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")))
+        {
+            (Self::Steady, true) => &[b"cubic", b"reno"],
+            (Self::Tolerant, false) => &[b"bbr"],
+            _ => &[],
+        };
+        _ = names.iter().any(|name| socket.set_tcp_congestion(name).is_ok());
     }
 }
 

@@ -64,6 +64,21 @@ impl PeerMessage {
         !matches!(self.0, Message::ToMember(_) | Message::Gateway(_) | Message::Pong | Message::Clock(_))
     }
 
+    /// Whether it is short, needs no order with other messages, and would cost a leader if it waited behind them. Its
+    /// sender repeats it if it is lost.
+    pub fn passes_others(&self) -> bool {
+        use keelway_raft::Message::{PreVote, PreVoteAnswer, Vote, VoteGranted};
+        matches!(
+            self.0,
+            Message::Ping
+                | Message::Pong
+                | Message::Member(
+                    _,
+                    MemberMessage::Raft(PreVote(_) | PreVoteAnswer { .. } | Vote(_) | VoteGranted { .. })
+                )
+        )
+    }
+
     /// Whether it is large and unhurried, and needs no order with other messages.
     pub fn is_bulk(&self) -> bool {
         match &self.0 {

@@ -3,12 +3,13 @@
 //! A link is everything that joins this node to one peer for a while: a connection for each
 //! [`Channel`], used both ways, and a second only if two dials crossed. It ends as a whole, when any
 //! of its connections fails, and the core then gets one `PeerDown`, after the link's last message
-//! and before the next link's first. Until then each channel delivers in order. Each such connection is a
+//! and before the next link's first. Until then each channel delivers in order, but for its [`asides`]. Each such connection is a
 //! [`braid`], which may use several sockets and outlasts the loss of all but one.
 //!
 //! Each end draws a random ID for its link and opens every connection with it. That tells a crossed
 //! dial, which joins the link, from a peer that has started afresh, which replaces it.
 
+mod asides;
 mod braid;
 mod connection;
 mod gather;
@@ -114,6 +115,7 @@ struct Link {
     began: Instant,
     /// By [`Channel`].
     ways: [Way; 2],
+    asides: asides::Asides,
     /// One for each of its connections that is a braid.
     doors: Mutex<Vec<wire::Door>>,
     /// Has the main channel ask the peer to dial the bulk one.
@@ -191,6 +193,9 @@ impl Peers {
         // A disk is faster than a link, and readers must not be able to break one.
         let channel = |message: &PeerMessage| if message.is_bulk() { Channel::Bulk } else { Channel::Main };
         let outbox = &link.way(channel(&message)).outbox;
+        if link.asides.takes(&message, || outbox.is_behind()) {
+            return link.asides.push(message);
+        }
         let letter = match message.busy_instead() {
             Some(busy) if outbox.is_crowded() => Letter::free(busy),
             // Only catch-up is turned down on the bulk channel, and clients must not be able to stop that.
@@ -314,6 +319,7 @@ impl Table {
             peers_id: OnceLock::new(),
             began: Instant::now(),
             ways: Default::default(),
+            asides: Default::default(),
             doors: Mutex::default(),
             wants_bulk: Notify::new(),
             delivering: Mutex::new(()),

@@ -12,12 +12,12 @@ use tokio::time::Instant;
 
 /// A frame's whole content, which no message has.
 pub(super) const RECEIPT: &[u8] = &[0xff];
-pub(super) const PERIOD: Duration = Duration::from_secs(5);
+const PERIOD: Duration = Duration::from_secs(5);
 /// The ends of periods that a sender waits through. The first may come at once, so this is 20 to 25 s.
 const SILENT_PERIODS: u8 = 5;
 
 /// Periods of whole seconds count from `origin`, so that all links share one wake-up.
-pub(super) fn end_of_period(origin: Instant, period: Duration) -> Instant {
+fn end_of_period(origin: Instant, period: Duration) -> Instant {
     origin + period * ((origin.elapsed().as_secs() / period.as_secs()) as u32 + 1)
 }
 

@@ -3,13 +3,13 @@
 //!
 //! Such a strand opens with a [`Greeting`] for the link [`STRAND`], and then a [`Label`].
 
-use super::braid::{Braid, Carrier, StrandId};
+use super::braid::{Braid, Carrier, DIAL_FOR, MOST_STRANDS, StrandId};
 use super::connection::Greeting;
 use super::tls::{self, Stream};
-use super::{Channel, Link, LinkId, pulse};
+use super::{Channel, Link, LinkId};
 use crate::driver::Driver;
 use crate::sockets::{Place, Share};
-use crate::tcp::Path;
+use crate::tcp::{Control, Path};
 use crate::tick::Tick;
 use anyhow::{Context as _, Error, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,25 +19,19 @@ use keelway_format::{PublicKey, decode, encode};
 use keelway_roster::version::V0_7;
 use parking_lot::Mutex;
 use std::io::{self, IoSlice};
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 /// No link has this ID.
 pub(super) const STRAND: LinkId = LinkId(1);
-/// The time between a busy braid's reviews. A quiet one's share the pulse's wake-ups.
-const BUSY_REVIEW: Duration = Duration::from_secs(1);
-/// A longer dial would back off as the stuck strands have.
-const DIAL_FOR: Duration = Duration::from_secs(2);
-/// What the kernel holds of a lossy strand, beyond its window.
-const UNSENT_BYTES: u32 = 16 << 10;
 /// How many of the peer's strands may wait to be taken in.
-const ARRIVING: usize = 16;
+const ARRIVING: usize = MOST_STRANDS;
 
 /// Both ends derive it from the keys of the braid's first connection.
 type BraidId = [u8; 16];
@@ -69,8 +63,8 @@ impl Carrier for Socket {
         tick.set_urgent(self.tcp(), is_urgent);
     }
 
-    fn hold_little(&self) {
-        _ = socket2::SockRef::from(self.tcp()).set_tcp_notsent_lowat(UNSENT_BYTES);
+    fn prefer(&self, control: Control) {
+        control.ask_for(self.tcp());
     }
 
     fn reset(self) {
@@ -106,10 +100,38 @@ impl AsyncWrite for Socket {
     }
 }
 
+struct Braided {
+    braid: Braid<Socket>,
+    id: BraidId,
+    /// It is polled only while the braid has a deadline.
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Braided {
+    /// Calls the braid, and then has the task woken at its deadline. Another thread may be standing in for that task.
+    fn call<T>(
+        &mut self,
+        context: &mut Context,
+        call: impl FnOnce(&mut Braid<Socket>, &mut Context) -> T,
+    ) -> T {
+        let result = call(&mut self.braid, context);
+        let is_due = self.braid.deadline().is_some_and(|deadline| {
+            if self.timer.deadline() != deadline {
+                self.timer.as_mut().reset(deadline);
+            }
+            self.timer.as_mut().poll(context).is_ready()
+        });
+        if is_due || self.braid.wants_strands() {
+            context.waker().wake_by_ref();
+        }
+        result
+    }
+}
+
 #[expect(clippy::large_enum_variant, reason = "it is on the heap")]
 enum Form {
     Bare(Socket),
-    Braided(Braid<Socket>, BraidId),
+    Braided(Braided),
 }
 
 /// Its clones are the same wire, whose connections close with the last.
@@ -117,44 +139,68 @@ enum Form {
 pub(super) struct Wire(Arc<Mutex<Form>>);
 
 impl Wire {
-    pub fn new(stream: Stream) -> Result<Self> {
+    /// Sends `opening`, whose first `bare_bytes` are for an end that does not yet know what kind of connection this is.
+    pub async fn open(mut stream: Stream, opening: &[u8], bare_bytes: usize) -> Result<Self> {
         let form = if tls::version(&stream) >= Some(V0_7) {
             let id = tls::shared_secret(&stream, b"keelway braid")?;
-            Form::Braided(Braid::new(Socket(stream, None)), id)
+            let braid = Braid::new(Socket(stream, None), &opening[..bare_bytes], &opening[bare_bytes..]);
+            Form::Braided(Braided { braid, id, timer: Box::pin(sleep_until(Instant::now())) })
         } else {
+            stream.write_all(opening).await?;
             Form::Bare(Socket(stream, None))
         };
-        Ok(Self(Arc::new(Mutex::new(form))))
+        let mut wire = Self(Arc::new(Mutex::new(form)));
+        wire.flush().await?;
+        Ok(wire)
     }
 
     pub fn set_urgent(&self, is_urgent: bool, tick: &Tick) {
         match &mut *self.0.lock() {
             Form::Bare(socket) => socket.set_urgent(is_urgent, tick),
-            Form::Braided(braid, _) => braid.set_urgent(is_urgent, tick),
+            Form::Braided(Braided { braid, .. }) => braid.set_urgent(is_urgent, tick),
         }
+    }
+
+    pub fn has_asides(&self) -> bool {
+        matches!(*self.0.lock(), Form::Braided(_))
+    }
+
+    /// See [`Braid::send_aside`]. It leaves when [`Wire::keep`] is next polled.
+    pub fn send_aside(&self, bytes: &[u8]) {
+        if let Form::Braided(braided) = &mut *self.0.lock() {
+            braided.braid.send_aside(bytes);
+        }
+    }
+
+    /// The asides that reading has come across. The same task must read, and poll this after that.
+    pub fn poll_asides(&self, context: &mut Context) -> Poll<Vec<Vec<u8>>> {
+        let Form::Braided(braided) = &mut *self.0.lock() else { return Poll::Pending };
+        let Some(asides) = Some(braided.braid.take_asides()).filter(|asides| !asides.is_empty()) else {
+            return Poll::Pending;
+        };
+        // The reader has stopped for them.
+        context.waker().wake_by_ref();
+        Poll::Ready(asides)
     }
 
     /// Sends what a braid has left over, reviews it and adds its strands. Resolves once it has ended.
     pub async fn keep(&self, driver: &Driver, link: &Link) -> Error {
         let id = match &*self.0.lock() {
             Form::Bare(_) => None,
-            Form::Braided(_, id) => Some(*id),
+            Form::Braided(braided) => Some(braided.id),
         };
         let Some(id) = id else { return std::future::pending().await };
         let (door, mut arrivals) = mpsc::channel(ARRIVING);
         link.doors.lock().push(Door(id, door));
         let mut dials = FuturesUnordered::new();
-        let next_review = |period| pulse::end_of_period(driver.clock.origin.into(), period);
-        let mut review = pin!(sleep_until(next_review(BUSY_REVIEW)));
         std::future::poll_fn(|context| {
-            let Form::Braided(braid, _) = &mut *self.0.lock() else { unreachable!("its form stays") };
-            while review.as_mut().poll(context).is_ready() {
-                review.as_mut().reset(next_review(if braid.review() { BUSY_REVIEW } else { pulse::PERIOD }));
+            let Form::Braided(braided) = &mut *self.0.lock() else { unreachable!("its form stays") };
+            let braid = &mut braided.braid;
+            if braid.deadline().is_some_and(|deadline| deadline <= Instant::now()) {
+                braid.handle_deadline(Instant::now());
             }
-            let wanted = braid.take_wanted();
-            if dials.is_empty() {
-                dials.extend((0..wanted).map(|_| Box::pin(timeout(DIAL_FOR, dial(driver, link.peer, id)))));
-            }
+            let wanted = braid.take_wanted().min(MOST_STRANDS - dials.len());
+            dials.extend((0..wanted).map(|_| Box::pin(timeout(DIAL_FOR, dial(driver, link.peer, id)))));
             while let Poll::Ready(Some(dialled)) = dials.poll_next_unpin(context) {
                 if let Ok(Ok((id, socket))) = dialled {
                     driver.metrics.strands_added.inc();
@@ -167,7 +213,7 @@ impl Wire {
                 braid.add(id, *socket, &driver.threads.tick);
                 context.waker().wake_by_ref();
             }
-            braid.drive(context).map_or_else(|why| Poll::Ready(why.into()), |()| Poll::Pending)
+            braided.call(context, Braid::drive).map_or_else(|why| Poll::Ready(why.into()), |()| Poll::Pending)
         })
         .await
     }
@@ -208,7 +254,7 @@ impl AsyncRead for Wire {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
         match &mut *self.0.lock() {
             Form::Bare(socket) => Pin::new(socket).poll_read(context, out),
-            Form::Braided(braid, _) => braid.poll_read(context, out),
+            Form::Braided(braided) => braided.braid.poll_read(context, out),
         }
     }
 }
@@ -217,14 +263,16 @@ impl AsyncWrite for Wire {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         match &mut *self.0.lock() {
             Form::Bare(socket) => Pin::new(socket).poll_write(context, bytes),
-            Form::Braided(braid, _) => braid.poll_write(context, bytes),
+            Form::Braided(braided) => {
+                braided.call(context, |braid, context| braid.poll_write(context, bytes))
+            }
         }
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         match &mut *self.0.lock() {
             Form::Bare(socket) => Pin::new(socket).poll_flush(context),
-            Form::Braided(braid, _) => braid.poll_free(context),
+            Form::Braided(braided) => braided.braid.poll_flush(context),
         }
     }
 

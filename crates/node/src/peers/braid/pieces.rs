@@ -2,13 +2,13 @@
 //!
 //! A piece is kept until the other end says that it has taken it, so it can be sent again on another strand. Every
 //! header says how many pieces its sender has taken. A header with no bytes is a notice, whose number names a strand
-//! that its sender has closed, or is zero.
+//! that its sender has closed, or is zero. An aside has the greatest number: it is no part of the stream, and is not kept.
 
 use bytes::{Buf, BufMut, Bytes};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The number, the count of pieces taken, and the length.
-const HEADER_BYTES: usize = 8 + 8 + 2;
+pub const HEADER_BYTES: usize = 8 + 8 + 2;
 /// With its header, a piece fits one TLS record.
 pub const PIECE_BYTES: usize = (16 << 10) - HEADER_BYTES;
 /// What a piece counts for beyond its bytes.
@@ -17,6 +17,9 @@ const OVERHEAD_BYTES: usize = 96;
 pub const WINDOW_BYTES: usize = 4 << 20;
 /// An end that has taken so much says so, even if it has nothing to send.
 const NOTICE_BYTES: usize = WINDOW_BYTES / 16;
+const ASIDE: u64 = u64::MAX;
+/// How often a piece is sent again only because it is late.
+const MOST_REPEATS: u8 = 2;
 
 /// Both ends know a strand by the same ID, which is never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +29,7 @@ pub struct StrandId(pub u64);
 #[derive(Debug, PartialEq, Eq)]
 pub enum Heard {
     Piece,
+    Aside(Vec<u8>),
     Notice { closed: Option<StrandId> },
 }
 
@@ -33,10 +37,20 @@ pub enum Heard {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Breach(pub &'static str);
 
+struct Kept {
+    /// With its header.
+    piece: Bytes,
+    /// The one that it last went on.
+    strand: StrandId,
+    repeats: u8,
+}
+
 #[derive(Default)]
 pub struct Pieces {
-    /// Each with its header, and the strand that it last went on. The first has the number `confirmed`.
-    kept: VecDeque<(Bytes, StrandId)>,
+    /// The first has the number `confirmed`.
+    kept: VecDeque<Kept>,
+    /// The numbers of those that should go again on another strand.
+    late: BTreeSet<u64>,
     confirmed: u64,
     kept_bytes: usize,
     /// The other end's, from the number `taken` on.
@@ -56,9 +70,20 @@ impl Pieces {
     pub fn cut(&mut self, bytes: &[u8], strand: StrandId) -> Bytes {
         assert!(self.has_room() && (1..=PIECE_BYTES).contains(&bytes.len()));
         let piece = self.frame(self.confirmed + self.kept.len() as u64, bytes);
-        self.kept.push_back((piece.clone(), strand));
+        self.kept.push_back(Kept { piece: piece.clone(), strand, repeats: 0 });
         self.kept_bytes += bytes.len() + OVERHEAD_BYTES;
         piece
+    }
+
+    /// Whether the other end has yet to confirm more than a quiet link sends.
+    pub fn is_busy(&self) -> bool {
+        self.kept_bytes > 2 * PIECE_BYTES
+    }
+
+    /// It must have from one to [`PIECE_BYTES`] bytes.
+    pub fn aside(&mut self, bytes: &[u8]) -> Bytes {
+        assert!((1..=PIECE_BYTES).contains(&bytes.len()));
+        self.frame(ASIDE, bytes)
     }
 
     pub fn owes_notice(&self) -> bool {
@@ -81,10 +106,33 @@ impl Pieces {
 
     /// The pieces that may have been lost with the strand `closed`, to be sent on `strand`.
     pub fn again(&mut self, closed: StrandId, strand: StrandId) -> impl Iterator<Item = Bytes> {
-        self.kept.iter_mut().filter(move |(_, last)| *last == closed).map(move |(piece, last)| {
-            *last = strand;
-            piece.clone()
+        self.kept.iter_mut().filter(move |kept| kept.strand == closed).map(move |kept| {
+            kept.strand = strand;
+            kept.piece.clone()
         })
+    }
+
+    /// The last so many bytes that went on `strand` are late.
+    pub fn find_late(&mut self, strand: StrandId, mut bytes: usize) {
+        for (at, kept) in self.kept.iter().enumerate().rev().filter(|(_, kept)| kept.strand == strand) {
+            if bytes == 0 {
+                break;
+            }
+            bytes = bytes.saturating_sub(kept.piece.len());
+            self.late.extend((kept.repeats < MOST_REPEATS).then_some(self.confirmed + at as u64));
+        }
+    }
+
+    /// The length of the first piece that is late.
+    pub fn late_bytes(&self) -> Option<usize> {
+        Some(self.kept[(self.late.first()? - self.confirmed) as usize].piece.len() - HEADER_BYTES)
+    }
+
+    /// That piece, to be sent on `strand`.
+    pub fn repeat(&mut self, strand: StrandId) -> Bytes {
+        let kept = &mut self.kept[(self.late.pop_first().expect("one is late") - self.confirmed) as usize];
+        (kept.strand, kept.repeats) = (strand, kept.repeats + 1);
+        kept.piece.clone()
     }
 
     /// Takes the first piece or notice off `incoming`, if all of it is there.
@@ -98,12 +146,17 @@ impl Pieces {
         }
         let Some((bytes, rest)) = rest.split_at_checked(len) else { return Ok(None) };
         *incoming = rest;
-        for (piece, _) in self.kept.drain(..taken.saturating_sub(self.confirmed) as usize) {
+        for Kept { piece, .. } in self.kept.drain(..taken.saturating_sub(self.confirmed) as usize) {
             self.kept_bytes -= piece.len() - HEADER_BYTES + OVERHEAD_BYTES;
         }
         self.confirmed = self.confirmed.max(taken);
+        while self.late.first().is_some_and(|late| *late < self.confirmed) {
+            self.late.pop_first();
+        }
         if bytes.is_empty() {
             return Ok(Some(Heard::Notice { closed: (number > 0).then_some(StrandId(number)) }));
+        } else if number == ASIDE {
+            return Ok(Some(Heard::Aside(bytes.to_vec())));
         }
         if number >= self.taken && !self.held.contains_key(&number) {
             self.held_bytes += len + OVERHEAD_BYTES;

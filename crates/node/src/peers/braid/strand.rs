@@ -1,7 +1,8 @@
 //! One of a braid's connections.
 
-use super::pieces::{PIECE_BYTES, StrandId};
-use crate::tcp::Path;
+use super::pieces::{HEADER_BYTES, PIECE_BYTES, StrandId};
+use super::spread::Packets;
+use crate::tcp::{Control, Path};
 use crate::tick::Tick;
 use bytes::{Buf, Bytes};
 use std::collections::VecDeque;
@@ -14,6 +15,8 @@ use tokio::time::Instant;
 /// What a read asks for, unless part of a piece waits. A node may have a thousand quiet links.
 const READ_BYTES: usize = 2 << 10;
 const PIECES_PER_WRITE: usize = 16;
+/// The most that TLS adds to a piece.
+const RECORD_BYTES: usize = 22;
 
 /// A connection that can be a strand.
 pub trait Carrier: AsyncRead + AsyncWrite + Unpin {
@@ -22,8 +25,8 @@ pub trait Carrier: AsyncRead + AsyncWrite + Unpin {
     /// See [`crate::tick::Urgency`].
     fn set_urgent(&self, is_urgent: bool, tick: &Tick);
 
-    /// Has it take only a little more than it can send at once.
-    fn hold_little(&self);
+    /// Asks for a congestion control, which the host may refuse.
+    fn prefer(&self, control: Control);
 
     /// Closes it without waiting for what it has yet to deliver.
     fn reset(self);
@@ -43,8 +46,11 @@ pub(super) struct Strand<C> {
     /// Whether it has carried a piece since the last review, and when one last found that.
     pub is_used: bool,
     pub used_at: Instant,
-    delivered_packets: u32,
-    holds_little: bool,
+    /// What the kernel last said of it, and when.
+    pub path: Path,
+    looked_at: Instant,
+    /// What it could then send at once, less what it has been given since.
+    room_bytes: usize,
     pub incoming: Vec<u8>,
     outgoing: VecDeque<Bytes>,
     is_unflushed: bool,
@@ -52,6 +58,7 @@ pub(super) struct Strand<C> {
 
 impl<C: Carrier> Strand<C> {
     pub fn new(id: StrandId, carrier: C, is_proven: bool) -> Self {
+        let now = Instant::now();
         Self {
             id,
             carrier,
@@ -60,9 +67,10 @@ impl<C: Carrier> Strand<C> {
             is_unsettled: false,
             tells_of: Vec::new(),
             is_used: false,
-            used_at: Instant::now(),
-            delivered_packets: 0,
-            holds_little: false,
+            used_at: now,
+            path: Path::default(),
+            looked_at: now,
+            room_bytes: 0,
             incoming: Vec::new(),
             outgoing: VecDeque::new(),
             is_unflushed: false,
@@ -70,8 +78,9 @@ impl<C: Carrier> Strand<C> {
     }
 
     pub fn queue(&mut self, frame: Bytes) {
+        self.room_bytes = self.room_bytes.saturating_sub(frame.len() + RECORD_BYTES);
         self.outgoing.push_back(frame);
-        self.is_unflushed = true;
+        (self.is_unflushed, self.is_unsettled) = (true, true);
     }
 
     /// Whether the kernel has taken all that was queued, so that it may be given pieces.
@@ -79,23 +88,32 @@ impl<C: Carrier> Strand<C> {
         self.is_proven && !self.is_unflushed
     }
 
-    /// Looks whether all that it was given has arrived.
-    pub fn settle(&mut self) {
-        if self.is_unsettled && !self.is_unflushed && self.carrier.path().is_settled() {
-            (self.is_unsettled, self.tells_of) = (false, Vec::new());
+    /// Whether far more frames wait for the kernel than the window's pieces.
+    pub fn is_crowded(&self) -> bool {
+        self.outgoing.len() > 1024
+    }
+
+    /// Asks the kernel about it, unless nothing can have changed. Returns what it has done since the last look.
+    pub fn look(&mut self, now: Instant) -> Packets {
+        let before = self.path;
+        if self.is_unsettled || self.path.packet_bytes == 0 {
+            (self.path, self.looked_at) = (self.carrier.path(), now);
+        }
+        self.is_unsettled = self.is_unflushed || self.path.unsettled_bytes() > 0 || self.path.timeouts > 0;
+        self.tells_of.retain(|_| self.is_unsettled);
+        let has_room = self.is_free() && !self.path.is_stalled();
+        let room_packets = if has_room { self.path.room_packets(now - self.looked_at) } else { 0 };
+        self.room_bytes = room_packets * self.path.packet_bytes;
+        Packets {
+            delivered: self.path.delivered_packets.wrapping_sub(before.delivered_packets) as usize,
+            resent: self.path.resent_packets.wrapping_sub(before.resent_packets) as usize,
+            flying: self.path.flying_packets,
         }
     }
 
-    pub fn hold_little(&mut self) {
-        if !std::mem::replace(&mut self.holds_little, true) {
-            self.carrier.hold_little();
-        }
-    }
-
-    /// The bytes that have arrived since the last call.
-    pub fn newly_delivered(&mut self, path: &Path) -> usize {
-        let before = std::mem::replace(&mut self.delivered_packets, path.delivered_packets);
-        path.delivered_packets.wrapping_sub(before) as usize * path.packet_bytes
+    /// The longest piece that would leave at once.
+    pub fn room_bytes(&self) -> usize {
+        self.room_bytes.saturating_sub(HEADER_BYTES + RECORD_BYTES)
     }
 
     pub fn is_stuck(&self) -> bool {
@@ -103,7 +121,6 @@ impl<C: Carrier> Strand<C> {
     }
 
     pub fn poll_flush(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        self.is_unsettled |= self.is_unflushed;
         while !self.outgoing.is_empty() {
             let mut slices = [IoSlice::new(&[]); PIECES_PER_WRITE];
             slices.iter_mut().zip(&self.outgoing).for_each(|(slice, frame)| *slice = IoSlice::new(frame));
@@ -120,6 +137,7 @@ impl<C: Carrier> Strand<C> {
         if self.is_unflushed {
             ready!(Pin::new(&mut self.carrier).poll_flush(context))?;
             self.is_unflushed = false;
+            self.outgoing.shrink_to(PIECES_PER_WRITE);
         }
         Poll::Ready(Ok(()))
     }
@@ -127,16 +145,10 @@ impl<C: Carrier> Strand<C> {
     /// Adds to `incoming`. The end of the connection is an error.
     pub fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         self.incoming.reserve(if self.incoming.is_empty() { READ_BYTES } else { PIECE_BYTES });
-        match ready!(tokio_util::io::poll_read_buf(Pin::new(&mut self.carrier), context, &mut self.incoming))?
-        {
-            0 => Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
-            _ => Poll::Ready(Ok(())),
+        let read = tokio_util::io::poll_read_buf(Pin::new(&mut self.carrier), context, &mut self.incoming);
+        if read.is_pending() && self.incoming.is_empty() {
+            self.incoming.shrink_to(READ_BYTES);
         }
-    }
-
-    /// Gives back the memory that a burst has made it take.
-    pub fn rest(&mut self) {
-        self.incoming.shrink_to(READ_BYTES);
-        self.outgoing.shrink_to(PIECES_PER_WRITE);
+        Poll::Ready(if ready!(read)? == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
     }
 }

@@ -1,5 +1,7 @@
 use super::pieces::WINDOW_BYTES;
+use super::strands::UNUSED_FOR;
 use super::*;
+use crate::tcp::Path;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use std::pin::Pin;
@@ -15,6 +17,8 @@ struct Pipe {
     is_cut: bool,
     has_news: bool,
     path: Path,
+    looks: usize,
+    controls: Vec<Control>,
 }
 
 type Pipes = [Arc<Mutex<Pipe>>; 2];
@@ -24,13 +28,16 @@ struct End(Pipes);
 
 impl Carrier for End {
     fn path(&self) -> Path {
-        let pipe = self.0[0].lock();
+        let mut pipe = self.0[0].lock();
+        pipe.looks += 1;
         Path { unsent_bytes: pipe.path.unsent_bytes + pipe.flying.len(), ..pipe.path }
     }
 
     fn set_urgent(&self, _: bool, _: &Tick) {}
 
-    fn hold_little(&self) {}
+    fn prefer(&self, control: Control) {
+        self.0[0].lock().controls.push(control);
+    }
 
     fn reset(self) {
         let pipe = &mut *self.0[0].lock();
@@ -81,7 +88,13 @@ fn connect() -> (Pipes, [End; 2]) {
 impl Pair {
     fn new() -> Self {
         let ((pipes, ends), (written, read)) = (connect(), Default::default());
-        Self { ends: ends.map(Braid::new), pipes: vec![pipes], written, read, tick: Tick::new().unwrap() }
+        Self {
+            ends: ends.map(|end| Braid::new(end, &[], &[])),
+            pipes: vec![pipes],
+            written,
+            read,
+            tick: Tick::new().unwrap(),
+        }
     }
 
     fn add(&mut self, id: u64) {
@@ -125,11 +138,24 @@ impl Pair {
             let has_arrived =
                 self.pipes.iter().flatten().any(|pipe| std::mem::take(&mut pipe.lock().has_news));
             for end in 0..2 {
-                while self.read(end, 1 << 14).map(Result::unwrap).is_ready() {}
+                while self.read(end, 1 << 14).map(Result::unwrap).is_ready()
+                    || !self.ends[end].take_asides().is_empty()
+                {}
             }
             let mut pipes = self.pipes.iter().flatten().map(|pipe| pipe.lock());
             is_moving = has_arrived || pipes.any(|pipe| !pipe.is_cut && !pipe.flying.is_empty());
         }
+    }
+
+    /// Lets so much time pass, as the wire does.
+    async fn wait(&mut self, time: Duration) {
+        let end = Instant::now() + time;
+        while let Some(due) = self.ends.iter().filter_map(Braid::deadline).min().filter(|due| *due <= end) {
+            tokio::time::sleep_until(due).await;
+            self.ends.iter_mut().for_each(|braid| braid.handle_deadline(Instant::now()));
+            self.settle();
+        }
+        tokio::time::sleep_until(end).await;
     }
 
     fn is_level(&self) -> bool {
@@ -141,20 +167,23 @@ impl Pair {
     }
 }
 
-const FULL_AND_LOSSY: Path = Path {
-    window_bytes: 60_000,
-    flying_bytes: 60_000,
-    unsent_bytes: 9_000,
+const FULL: Path = Path {
+    window_packets: 40,
+    flying_packets: 40,
+    unacknowledged_packets: 40,
+    unsent_bytes: 0,
     packet_bytes: 1_448,
     delivered_packets: 0,
+    resent_packets: 0,
     timeouts: 0,
-    has_lost_packets: true,
+    silence: Duration::ZERO,
     round_trip: Duration::from_millis(31),
     least_round_trip: Duration::from_millis(30),
 };
+const IDLE: Path = Path { flying_packets: 0, unacknowledged_packets: 0, ..FULL };
 
-#[test]
-fn both_streams_arrive_once_and_in_order_whatever_becomes_of_all_strands_but_one() {
+#[tokio::test(start_paused = true)]
+async fn both_streams_arrive_once_and_in_order_whatever_becomes_of_all_strands_but_one() {
     for seed in 0..200 {
         let (mut pair, mut random) = (Pair::new(), ChaCha8Rng::seed_from_u64(seed));
         let noise = Vec::from_iter((0..80_000).map(|_| random.random::<u8>()));
@@ -166,9 +195,19 @@ fn both_streams_arrive_once_and_in_order_whatever_becomes_of_all_strands_but_one
             match random.random_range(0..100) {
                 0 | 1 if pair.pipes.len() < MOST_STRANDS => pair.add(random.random_range(2..u64::MAX)),
                 2 if others.count() > 0 => pair.cut(strand),
-                3..6 => _ = pair.ends[end].review(),
-                6 => pair.ends[end].width = Width::of(1 << random.random_range(0..4)),
-                7..15 => pair.pipes[strand][end].lock().path.window_bytes = len,
+                3..5 => pair.ends[end].review(Instant::now()),
+                5 => pair.ends[end].send_aside(b"a ping"),
+                6 => _ = pair.ends[end].take_asides(),
+                7..10 => {
+                    tokio::time::advance(Duration::from_millis(random.random_range(0..60))).await;
+                    pair.ends[end].handle_deadline(Instant::now());
+                }
+                10..15 => {
+                    let path = &mut pair.pipes[strand][end].lock().path;
+                    let silence = Duration::from_millis(random.random_range(0..90));
+                    let (timeouts, delivered_packets) = (path.timeouts, path.delivered_packets + 500);
+                    *path = Path { flying_packets: len % 50, silence, timeouts, delivered_packets, ..FULL };
+                }
                 15..40 => _ = pair.write(end, &noise[random.random_range(0..40_000)..][..len]),
                 40..60 => _ = pair.read(end, len).map(Result::unwrap),
                 _ => pair.carry(strand, end, len),
@@ -176,7 +215,7 @@ fn both_streams_arrive_once_and_in_order_whatever_becomes_of_all_strands_but_one
         }
         // As the wire does. Each review may find one more strand stuck.
         for end in [0, 1].repeat(MOST_STRANDS) {
-            pair.ends[end].review();
+            pair.ends[end].review(Instant::now());
             (0..pair.ends[end].take_wanted()).for_each(|_| pair.add(random.random_range(2..u64::MAX)));
             pair.settle();
         }
@@ -195,66 +234,113 @@ fn a_stream_of_several_windows_needs_no_answer_and_waits_for_its_reader() {
     assert!(pair.is_level());
 }
 
-/// A pair whose first strand has had this path for three seconds of writes.
-async fn strained(path: Path) -> Pair {
+/// A pair whose first strand has had this path for half a second, in which it delivered so many packets in each
+/// millisecond, and writes waited.
+async fn strained(path: Path, packets: u32) -> Pair {
     let mut pair = Pair::new();
     pair.pipes[0][0].lock().path = path;
-    for _ in 0..30 {
-        pair.pipes[0][0].lock().path.delivered_packets += 150;
+    for _ in 0..500 {
+        pair.pipes[0][0].lock().path.delivered_packets += packets;
         pair.write(0, &[0; LOOK_BYTES]);
         pair.settle();
-        tokio::time::advance(Duration::from_millis(100)).await;
+        pair.wait(Duration::from_millis(1)).await;
     }
     pair
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_long_path_that_is_full_from_losses_gets_more_strands() {
-    let wanted = async |path| strained(path).await.ends[0].take_wanted();
+async fn only_a_long_path_that_would_carry_more_gets_more_strands() {
+    let wanted = async |path, packets| strained(path, packets).await.ends[0].take_wanted();
     let short = Duration::from_micros(90);
     let others = [
-        Path { has_lost_packets: false, ..FULL_AND_LOSSY },
-        Path { unsent_bytes: 0, ..FULL_AND_LOSSY },
-        Path { flying_bytes: 0, ..FULL_AND_LOSSY },
-        Path { round_trip: Duration::from_millis(200), ..FULL_AND_LOSSY },
-        Path { round_trip: short, least_round_trip: short, ..FULL_AND_LOSSY },
+        (Path { flying_packets: 0, unsent_bytes: 9_000, ..FULL }, 1),
+        (Path { window_packets: 80, flying_packets: 80, round_trip: Duration::from_millis(80), ..FULL }, 1),
+        (Path { round_trip: short, least_round_trip: short, ..FULL }, 400),
     ];
-    assert_eq!(wanted(FULL_AND_LOSSY).await, 1);
-    for path in others {
-        assert_eq!(wanted(path).await, 0);
+    assert_eq!(wanted(FULL, 1).await, 1);
+    for (path, packets) in others {
+        assert_eq!(wanted(path, packets).await, 0);
+    }
+}
+
+/// A strained pair with two more strands, which are idle.
+async fn widened() -> Pair {
+    let mut pair = strained(FULL, 4).await;
+    for id in [2, 3] {
+        pair.add(id);
+        pair.pipes.last().unwrap()[0].lock().path = IDLE;
+    }
+    pair.settle();
+    pair.wait(Duration::from_millis(2)).await;
+    pair
+}
+
+#[tokio::test(start_paused = true)]
+async fn pieces_pass_a_full_strand_and_strands_that_go_unused_are_closed() {
+    let mut pair = widened().await;
+    assert_eq!(pair.write(0, &[0; 70_000]), 70_000);
+    assert_eq!([0, 1, 2].map(|strand| pair.ends[0].strands[strand].is_used), [false, true, true]);
+    let controls = [0, 1].map(|strand| pair.pipes[strand][0].lock().controls.clone());
+    assert_eq!(controls, [[Control::Steady], [Control::Tolerant]]);
+    pair.pipes[0][0].lock().path = IDLE;
+    for strands in [3, 1] {
+        pair.settle();
+        pair.wait(UNUSED_FOR * 2 / 3).await;
+        assert!(pair.is_level() && pair.strands() == [strands; 2]);
+    }
+    assert_eq!(pair.ends.each_ref().map(Braid::deadline), [None; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_pieces_of_a_strand_that_stalls_go_again_on_another() {
+    let mut pair = widened().await;
+    pair.write(0, &[7; 10_000]);
+    pair.pipes[1][0].lock().is_cut = true;
+    for (silence_ms, is_level) in [(30, false), (60, true)] {
+        pair.pipes[1][0].lock().path = Path { silence: Duration::from_millis(silence_ms), ..FULL };
+        pair.wait(Duration::from_millis(10)).await;
+        assert_eq!((pair.is_level(), pair.strands()), (is_level, [3, 3]));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn pieces_pass_a_full_strand_and_a_strand_that_goes_unused_is_closed() {
-    let mut pair = strained(FULL_AND_LOSSY).await;
-    pair.add(2);
-    pair.settle();
-    pair.pipes[1][0].lock().path.window_bytes = 20_000;
-    pair.write(0, &[0; 10_000]);
-    assert_eq!([0, 1].map(|strand| pair.pipes[strand][0].lock().flying.len() / 1000), [0, 10]);
-    for strands in [2, 1] {
-        pair.settle();
-        tokio::time::advance(UNUSED_FOR).await;
-        pair.ends[0].review();
-        pair.settle();
-        assert!(pair.is_level() && pair.strands() == [strands; 2]);
-    }
+async fn an_aside_passes_a_stream_that_waits() {
+    let mut pair = strained(FULL, 0).await;
+    assert_eq!(pair.write(0, b"a batch"), 0);
+    pair.ends[0].send_aside(b"a vote");
+    assert!(pair.read(0, 99).is_pending());
+    pair.carry(0, 0, usize::MAX);
+    assert!(pair.read(1, 99).is_pending());
+    assert_eq!(pair.ends[1].take_asides(), [b"a vote"]);
 }
 
-#[test]
-fn a_braid_that_is_cut_asks_for_a_strand_and_goes_on_as_that_gets_through() {
+#[tokio::test(start_paused = true)]
+async fn a_quiet_braid_has_no_deadline_and_asks_the_kernel_nothing() {
     let mut pair = Pair::new();
-    pair.cut(0);
-    pair.write(0, b"a vote");
-    pair.write(1, b"a batch");
-    for _ in 0..3 {
-        assert_eq!((pair.ends[0].review(), pair.ends[0].take_wanted()), (true, 1));
+    for end in [0, 1, 1, 1].repeat(20) {
+        pair.write(end, &[0; 400]);
+        pair.settle();
+        assert_eq!(pair.ends.each_ref().map(Braid::deadline), [None; 2]);
+        pair.wait(Duration::from_secs(3)).await;
     }
-    pair.add(2);
-    pair.settle();
-    assert!(pair.is_level() && pair.strands() == [1, 1]);
-    assert_eq!((pair.ends[0].review(), pair.ends[0].take_wanted()), (false, 0));
+    assert!(pair.pipes[0].iter().map(|pipe| pipe.lock()).all(|pipe| pipe.looks + pipe.controls.len() == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_braid_that_is_cut_keeps_asking_for_a_strand_and_goes_on_as_that_gets_through() {
+    for (len, dials) in [(10, 2), (10_000, 16)] {
+        let mut pair = Pair::new();
+        pair.cut(0);
+        (0..UNHEARD_PIECES).for_each(|_| _ = pair.write(0, &vec![7; len]));
+        pair.write(1, b"an answer");
+        pair.wait(2 * DIAL_FOR).await;
+        assert_eq!(pair.ends[0].take_wanted(), dials);
+        pair.add(2);
+        pair.settle();
+        assert!(pair.is_level() && pair.strands() == [1, 1]);
+        pair.wait(2 * DIAL_FOR).await;
+        assert_eq!((pair.ends[0].deadline(), pair.ends[0].take_wanted()), (None, 0));
+    }
 }
 
 #[test]
