@@ -1,38 +1,23 @@
 //! Sends gateways the entries that they have missed, from memory or else from disk. See [`keelway_feed::Backlogs`].
 
-use super::Frontend;
 use super::fills::TIME_MARGIN_MS;
 use crate::host::Host;
-use crate::messages::batch::Batch;
 use crate::messages::peer::Message;
 use crate::reads::{Range, Reading, Reason};
 use crate::replica::Replica;
 use keelway_feed::{BacklogId, Grant};
-use keelway_format::{NsId, Page, PublicKey, Seq, Statement, Time, limits};
+use keelway_format::{NsId, Page, PublicKey, Seq, Time, limits};
 use keelway_marks::{mark, rule};
 use keelway_peer::ToGateway;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 /// A gateway for which so much waits already is sent nothing a second time.
 const CROWDED_BYTES: usize = 16 << 20;
-/// A page of unpublished entries has to reach the head, so it may be this large unless the link is slow.
-const TAIL_PAGE_BYTES: usize = 4 << 20;
 
 impl Host {
     /// The most that a range may bring this gateway at once.
     pub(super) fn page_bytes_for(&self, gateway: PublicKey) -> usize {
         if gateway == self.out.me { limits::PAGE_BYTES } else { self.link.uplink.page_bytes() }
-    }
-}
-
-impl Frontend {
-    /// Takes a batch that has just been checked.
-    pub(super) fn remember(&mut self, statement: &Statement, batch: &Batch, host: &mut Host) {
-        if self.throttle.pace().is_some() {
-            self.tails.checked(statement, batch, host);
-        }
     }
 }
 
@@ -57,28 +42,7 @@ impl Replica {
         Some(Grant { end, terms, outlook: self.frontend.outlook()?, aged })
     }
 
-    fn recall(
-        &self,
-        entries: RangeInclusive<Seq>,
-        Grant { end, terms, .. }: &Grant,
-        host: &mut Host,
-    ) -> Option<Arc<Page>> {
-        let (uplink, now, from) = (&mut host.link.uplink, host.now.elapsed, *entries.start());
-        let max_bytes = uplink.page_bytes();
-        let published = uplink.recent.read((end.head.item.ns, terms.era), entries, max_bytes, now);
-        let max_bytes = if uplink.is_slow(now) { max_bytes } else { TAIL_PAGE_BYTES };
-        published.or_else(|| {
-            self.frontend.tails.read(from, end, max_bytes).filter(|_| rule("core.members_keep_tails"))
-        })
-    }
-
-    /// Returns when to be driven again.
-    pub(crate) fn drive_backlogs(&mut self, host: &mut Host) -> Option<Duration> {
-        let due = self.frontend.tails.settle(
-            self.raft.commit(),
-            |index| self.raft.term_at(index),
-            host.now.elapsed,
-        );
+    pub(crate) fn drive_backlogs(&mut self, host: &mut Host) {
         while let Some((id @ (ns, _), (from, last), grant)) = self.frontend.feed.backlogs.next_wanted() {
             let (end, aged, max_bytes) = (&grant.end, grant.aged, host.link.uplink.page_bytes());
             let floor = self.frontend.feed.past(ns).and_then(|past| past.kept).map(|(floor, _)| floor);
@@ -87,7 +51,12 @@ impl Replica {
             if !is_kept && rule("core.backlogs_stop_at_a_trim") {
                 self.backlog_read(id, None, host);
             } else if rule("core.backlogs_come_from_memory")
-                && let Some(page) = self.recall(from..=last, &grant, host)
+                && let Some(page) = host.link.uplink.recent.read(
+                    (ns, grant.terms.era),
+                    from..=last,
+                    max_bytes,
+                    host.now.elapsed,
+                )
             {
                 mark("core.backlog_from_memory");
                 self.backlog_read(id, Some(page).filter(|page| page.runs[0].time >= aged), host);
@@ -101,7 +70,6 @@ impl Replica {
                 self.backlog_read(id, None, host);
             }
         }
-        due
     }
 
     pub fn backlog_read(&mut self, id: BacklogId, page: Option<Arc<Page>>, host: &mut Host) {

@@ -16,7 +16,6 @@ mod forwarder;
 mod lag;
 mod locate;
 mod samples;
-mod tails;
 mod timed;
 
 pub(crate) use crate::messages::manifest::{ANSWERS_PER_MANIFEST, Answer, Manifest, Routed, ShortKey};
@@ -84,8 +83,6 @@ pub struct Frontend {
     awaited: VecDeque<Awaited>,
     pub feed: Feed,
     fills: fills::Fills,
-    /// They outlast a reset too.
-    tails: tails::Tails,
     /// They outlast a reset, since a committed size holds in every term.
     pub watchers: Watchers,
     /// Subscriptions to namespaces that have been carved out.
@@ -151,7 +148,6 @@ impl Frontend {
             awaited: VecDeque::new(),
             feed: Feed::default(),
             fills: Default::default(),
-            tails: Default::default(),
             watchers: Watchers::default(),
             parked: Parked::default(),
             locator: Locator::default(),
@@ -336,7 +332,6 @@ impl Frontend {
     ) {
         host.clocks.see_stamp(batch.header.time, config, host.now, &mut host.out);
         (self.is_wanted, self.last_batch_at) = (false, host.now.elapsed);
-        self.remember(&statement, batch, host);
         let leads = self.serving == Some((statement.term, self.me));
         if self.gateways.is_empty() && !leads {
             self.manifests.retain(|(_, index, _)| *index > statement.index);

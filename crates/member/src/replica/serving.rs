@@ -168,9 +168,7 @@ impl Replica {
         if let Some(at) = self.frontend.drive(progress, self.raft.config(), host) {
             self.due_by(at);
         }
-        if let Some(at) = self.drive_backlogs(host) {
-            self.wake_by(at);
-        }
+        self.drive_backlogs(host);
         if let Some(at) = self.drive_fills(checked, host) {
             self.wake_by(at);
         }

@@ -26,7 +26,8 @@ fn a_reader_whose_gateway_dies_returns_to_its_cursor() {
             if stage.status(D).is_some_and(|status| status.sessions > 0) { [D, E] } else { [E, D] };
         stage.freeze(lost);
         large_bids(&mut stage, 10)?;
-        [A, B, C].into_iter().for_each(|member| stage.hold(member, Lane::Read));
+        // A member has in memory only what it has published to somebody.
+        [A, B, C].into_iter().filter(|_| has_company).for_each(|member| stage.hold(member, Lane::Read));
         stage.take_letters();
         stage.kill(lost);
         stage.tell(&format!("the reader goes to n{next}"));
@@ -38,7 +39,7 @@ fn a_reader_whose_gateway_dies_returns_to_its_cursor() {
     };
     for is_public in [false, true] {
         needs("gateway.readers_return_to_their_cursor", NO_ROUND, || script(is_public, true));
-        needs("core.members_keep_tails", NO_ROUND, || script(is_public, false));
+        holds(|| script(is_public, false));
     }
 }
 
