@@ -42,14 +42,11 @@ impl Host {
     /// What the edge may read, and what it and an intake may change.
     pub fn for_edge(&mut self) -> (View<'_>, intake::Context<'_>) {
         let version = self.version();
-        let keelway_member::host::Host { directory, nodes, apps, tuning, out, counters, now, link, .. } =
+        let keelway_member::host::Host { directory, nodes, apps, tuning, out, counters, now, .. } =
             &mut self.member;
         let (now, wall) = (now.elapsed, now.wall);
         let network = keelway_gateway::Context { now, wall, directory, nodes };
-        (
-            View { network, creators: apps, version, strain: &link.strain },
-            intake::Context { now, tuning, out, counters },
-        )
+        (View { network, creators: apps, version }, intake::Context { now, tuning, out, counters })
     }
 
     /// A delay of this node's own, so that nodes which start or are written to together do not all do a chore together.

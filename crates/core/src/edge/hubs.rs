@@ -7,7 +7,7 @@ use keelway_format::wire::Hub;
 use keelway_format::{NodeInfo, PublicKey, limits};
 use keelway_roster::Site;
 use keelway_roster::placement::{salt, scramble};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// A hub is worth having if it stands in for this many gateways.
 const GATEWAYS_PER_HUB: usize = 4;
@@ -45,19 +45,6 @@ pub(super) fn hubs_near(
     }
     hubs.truncate(limits::HUBS);
     hubs
-}
-
-/// The hubs for the visitors of `me` while it keeps pausing, each on another host, since pauses are mostly a host's.
-pub(super) fn hubs_elsewhere(
-    me: &NodeInfo,
-    members: &[PublicKey],
-    nodes: &BTreeMap<PublicKey, NodeInfo>,
-) -> Vec<Hub> {
-    let (site, operators) = neighbours(me, members, nodes);
-    let mut hosts = BTreeSet::from([host_of(me)]);
-    let ranked = rank(site, |node| operators.contains(&node.operator));
-    let firsts = ranked.into_iter().filter(|node| hosts.insert(host_of(node)));
-    firsts.take(1 + SPARES).map(|node| hub(node, me, &operators)).collect()
 }
 
 /// The nodes in the site of `me` that are no members, and the members' operators.
@@ -102,6 +89,7 @@ fn pick<'a>(ranked: &[&'a NodeInfo], count: usize, me: &NodeInfo) -> impl Iterat
 mod tests {
     use super::*;
     use keelway_format::SecretKey;
+    use std::collections::BTreeSet;
 
     const HUBS_LOAD: usize = 6_000;
 
@@ -160,18 +148,6 @@ mod tests {
         }
         let flags = BTreeSet::from_iter(all.iter().flat_map(|(_, hubs)| hubs.iter().map(|hub| hub.1)));
         assert_eq!(flags.len(), 2);
-    }
-
-    #[test]
-    fn a_hub_that_pauses_names_other_hosts_of_its_site_or_nobody() {
-        for (per_host, count) in [(120, 0), (60, 1), (4, 3)] {
-            let (nodes, members) = network(per_host);
-            let roster = BTreeMap::from_iter(nodes.iter().map(|node| (node.key, node.clone())));
-            let (me, hubs) = (&nodes[130], hubs_elsewhere(&nodes[130], &members, &roster));
-            let hosts = BTreeSet::from_iter(hubs.iter().map(|hub| host_of(&roster[&hub.node])));
-            assert!(hubs.len() == count && hosts.len() == count && !hosts.contains(host_of(me)));
-            assert!(hubs.iter().all(|hub| roster[&hub.node].site == me.site));
-        }
     }
 
     #[test]

@@ -18,7 +18,6 @@ use keelway_format::{Action, Decline, NotYet, NsId, Prefix, PublicKey, Ticket, T
 use keelway_gateway::{Gateway, Output, Stock};
 use keelway_marks::{mark, rule};
 use keelway_member::Tuning;
-use keelway_member::link::strain::Strain;
 use keelway_member::messages::peer::Message;
 use keelway_member::outbox::is_errand;
 use keelway_member::versions;
@@ -45,7 +44,6 @@ pub(crate) struct View<'a> {
     pub network: keelway_gateway::Context<'a>,
     pub creators: &'a dyn Creators,
     pub version: Version,
-    pub strain: &'a Strain,
 }
 
 /// What the edge wants of this node's member, or of its links.
@@ -149,7 +147,7 @@ impl Edge {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        [self.gateway.deadline(), self.steering.deadline, self.waves.deadline()].into_iter().flatten().min()
+        [self.gateway.deadline(), self.waves.deadline()].into_iter().flatten().min()
     }
 
     /// Tells a client which committees' writes wait here through no fault of this node.
@@ -224,7 +222,7 @@ impl Edge {
     /// Sends what the gateway has for clients and other nodes, and returns the rest in its order.
     pub fn take_calls(&mut self, view: &View, cx: &mut intake::Context) -> Vec<Call> {
         let mut calls = Vec::new();
-        for (visitor, why) in self.steering.count(cx.out.me, view, cx.tuning) {
+        for (visitor, why) in self.steering.count(cx.out.me, view.network, cx.tuning) {
             cx.out.reply(visitor, Reply::Steer(why));
         }
         for output in self.gateway.take_outputs() {

@@ -4,16 +4,15 @@
 //! pays a packet each way. So it names hubs to the clients that have offered to roam, and goes on serving the rest.
 //! `journal/steering.md` has the figures.
 
-use super::View;
-use super::hubs::{hubs_elsewhere, hubs_near};
+use super::hubs::hubs_near;
 use super::load::Load;
 use super::visitors::Visitors;
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::wire::{Hub, Reply, Steer};
-use keelway_format::{NodeInfo, Prefix, PublicKey};
+use keelway_format::{Prefix, PublicKey};
 use keelway_gateway::{Context, Gateway};
-use keelway_marks::{mark, rule};
+use keelway_marks::mark;
 use keelway_member::Tuning;
 use keelway_peer::Session;
 use std::time::Duration;
@@ -30,11 +29,6 @@ const AMPLE_DIVISOR: usize = 4;
 const FULL_TIMES: usize = 2;
 const EASED_TIMES: usize = 3;
 const OVERLOAD_TIMES: usize = 4;
-/// A hub is unsteady if its pauses give this much jitter at so many counts in a row. One stall has faded by then.
-const UNSTEADY: Duration = Duration::from_millis(10);
-const UNSTEADY_COUNTS: u32 = 4;
-/// A node notices a pause only by a timer that comes late, so a busy hub keeps one. Each turn puts it off.
-const PAUSE_TIMER: Duration = Duration::from_millis(10);
 /// Each hint costs a hub a handshake.
 const HINTS: Rate = Rate::new(20, 4);
 
@@ -51,11 +45,6 @@ pub(super) struct Steering {
     busy: Option<(Prefix, Duration, Duration)>,
     /// When that was, or a visitor last came.
     wanted_at: Duration,
-    /// The counts in a row at whose ends this node had lately paused.
-    unsteady_counts: u32,
-    /// Whether it advises its visitors to leave in this count. Its own clients are then given the same hubs.
-    is_left: bool,
-    pub deadline: Option<Duration>,
     /// They are worked out at most once for each count. Which of them a client may use depends on its committee's members.
     hubs: HashMap<Prefix, Vec<Hub>>,
     hints: Budget,
@@ -100,7 +89,6 @@ impl Steering {
         };
         self.visitors.charge(session, self.count.add_receipts(batch));
         let committee = Some(batch.certificate.statement.committee).filter(|one| gateway.is_busy(*one))?;
-        self.visitors.note_committee(session, committee);
         let steady = self.busy.filter(|(.., last)| cx.now < *last + STEADY_WITHIN);
         if steady.is_none() {
             (self.counted_at, self.count) = (cx.now, Load::default());
@@ -115,11 +103,7 @@ impl Steering {
             let loads = (self.load.of_a_neighbour(cx.nodes.len()), tuning.hubs_load);
             Some(hubs_near(info, loads, &members(committee, cx), cx.nodes))
         };
-        let elsewhere = || Some(hubs_elsewhere(cx.nodes.get(&me)?, &members(committee, cx), cx.nodes));
-        let hubs = self.hubs.entry(committee).or_insert_with(|| {
-            let elsewhere = self.is_left.then(elsewhere).flatten().filter(|hubs| !hubs.is_empty());
-            elsewhere.or_else(near).unwrap_or_default()
-        });
+        let hubs = self.hubs.entry(committee).or_insert_with(|| near().unwrap_or_default());
         if hubs.is_empty() || !self.hints.take(HINTS, cx.now) {
             return None;
         }
@@ -129,20 +113,15 @@ impl Steering {
     }
 
     /// Ends a count, if that is due, and returns what visitors are to be told. Their pings bring the turns for that.
-    pub fn count(&mut self, me: PublicKey, view: &View, tuning: &Tuning) -> Vec<(Session, Steer)> {
-        let (now, span) = (view.network.now, view.network.now - self.counted_at);
-        let is_busy = self.busy.is_some_and(|(.., last)| now < last + COUNTED_FOR);
-        self.deadline = (is_busy && self.visitors.len() > 0).then(|| now + PAUSE_TIMER);
+    pub fn count(&mut self, me: PublicKey, cx: Context<'_>, tuning: &Tuning) -> Vec<(Session, Steer)> {
+        let (now, span) = (cx.now, cx.now - self.counted_at);
         if span < COUNTED_FOR {
             return Vec::new();
         }
         self.load = self.count.take(span);
-        (self.counted_at, self.is_left) = (now, false);
+        self.counted_at = now;
         self.hubs.clear();
-        let pauses = view.strain.jitter(now) >= UNSTEADY && rule("core.unsteady_hubs_are_left");
-        self.unsteady_counts = if pauses { self.unsteady_counts.saturating_add(1) } else { 0 };
-        let words =
-            if self.visitors.len() > 0 { self.send_away(me, view.network, tuning) } else { Vec::new() };
+        let words = if self.visitors.len() > 0 { self.send_away(me, cx, tuning) } else { Vec::new() };
         words.first().inspect(|_| mark("core.visitors_sent_away"));
         self.visitors.start_count(now);
         words
@@ -158,30 +137,12 @@ impl Steering {
         } else if self.load.own() > OVERLOAD_TIMES * tuning.hubs_load {
             self.load.units_at(self.load.own() - EASED_TIMES * tuning.hubs_load)
         } else {
-            self.is_left = self.unsteady_counts >= UNSTEADY_COUNTS;
-            return cx
-                .nodes
-                .get(&me)
-                .filter(|_| self.is_left)
-                .map_or_else(Vec::new, |me| self.advise(me, cx));
+            return Vec::new();
         };
         // One with an ample load would only fill the next hub too.
         let ample = self.load.units_at(tuning.hubs_load / AMPLE_DIVISOR);
         let word = |(session, units)| (session, if units >= ample { Steer::Over } else { Steer::Full });
         self.visitors.shed(excess, cx.now).into_iter().map(word).collect()
-    }
-
-    /// Names hubs on other hosts to the next visitors. One that no busy committee has answered here has no members to
-    /// trust.
-    fn advise(&mut self, me: &NodeInfo, cx: Context<'_>) -> Vec<(Session, Steer)> {
-        let (due, mut lists) = (self.visitors.advise(cx.now), HashMap::default());
-        let advice = |session| {
-            let hubs = lists.entry(self.visitors.committee(session)).or_insert_with_key(|committee| {
-                hubs_elsewhere(me, &committee.map_or_else(Vec::new, |one| members(one, cx)), cx.nodes)
-            });
-            (!hubs.is_empty()).then(|| (session, Steer::To(hubs.clone())))
-        };
-        due.into_iter().filter_map(advice).collect()
     }
 
     pub fn visitors(&self) -> usize {

@@ -1,7 +1,6 @@
 //! A hub's visitors, and which of them it sends away.
 
 use foldhash::HashMap;
-use keelway_format::Prefix;
 use keelway_peer::Session;
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -12,8 +11,6 @@ const SHARE_DIVISOR: usize = 8;
 const FEW: usize = 32;
 /// A client that is told to leave waits up to 4 s for a good moment.
 const GONE_WITHIN: Duration = Duration::from_secs(5);
-/// A client that has been advised to move and has stayed is not told again for this long.
-const ADVISE_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Visitor {
@@ -21,9 +18,6 @@ struct Visitor {
     units: usize,
     /// Some once it has been told to leave.
     gone_by: Option<Duration>,
-    advise_at: Duration,
-    /// The last busy committee that has answered it.
-    committee: Option<Prefix>,
 }
 
 #[derive(Default)]
@@ -57,14 +51,6 @@ impl Visitors {
         self.all.get_mut(&session).into_iter().for_each(|visitor| visitor.units += units);
     }
 
-    pub fn note_committee(&mut self, session: Session, committee: Prefix) {
-        self.all.get_mut(&session).into_iter().for_each(|visitor| visitor.committee = Some(committee));
-    }
-
-    pub fn committee(&self, session: Session) -> Option<Prefix> {
-        self.all.get(&session)?.committee
-    }
-
     /// Starts a count. One that stays on after it was sent away is a client like any other.
     pub fn start_count(&mut self, now: Duration) {
         self.all.retain(|_, visitor| {
@@ -75,7 +61,7 @@ impl Visitors {
 
     /// Sends everybody away.
     pub fn dismiss_all(&mut self, now: Duration) -> Vec<Session> {
-        let all = self.busiest(|_| true);
+        let all = self.busiest();
         all.into_iter().map(|(session, _)| self.dismiss(session, now)).collect()
     }
 
@@ -84,7 +70,7 @@ impl Visitors {
     pub fn shed(&mut self, excess: usize, now: Duration) -> Vec<(Session, usize)> {
         let leaving = self.all.values().filter(|visitor| visitor.gone_by.is_some());
         let mut excess = excess.saturating_sub(leaving.map(|visitor| visitor.units).sum());
-        let mut shed = self.busiest(|_| true);
+        let mut shed = self.busiest();
         shed.truncate(self.share());
         shed.retain(|(_, units)| {
             let left = excess.saturating_sub(*units);
@@ -93,23 +79,13 @@ impl Visitors {
         shed.into_iter().map(|(session, units)| (self.dismiss(session, now), units)).collect()
     }
 
-    /// The next to be told of a better hub.
-    pub fn advise(&mut self, now: Duration) -> Vec<Session> {
-        let due = self.busiest(|visitor| visitor.advise_at <= now).into_iter().take(self.share());
-        let due = Vec::from_iter(due.map(|(session, _)| session));
-        for session in &due {
-            self.all.entry(*session).and_modify(|visitor| visitor.advise_at = now + ADVISE_EVERY);
-        }
-        due
-    }
-
     fn share(&self) -> usize {
         self.len().div_ceil(SHARE_DIVISOR).max(FEW)
     }
 
     /// Of those that have not been sent away, with their loads.
-    fn busiest(&self, pick: impl Fn(&Visitor) -> bool) -> Vec<(Session, usize)> {
-        let picked = self.all.iter().filter(|(_, visitor)| visitor.gone_by.is_none() && pick(visitor));
+    fn busiest(&self) -> Vec<(Session, usize)> {
+        let picked = self.all.iter().filter(|(_, visitor)| visitor.gone_by.is_none());
         let mut picked = Vec::from_iter(picked.map(|(session, visitor)| (*session, visitor.units)));
         picked.sort_unstable_by_key(|(session, units)| (Reverse(*units), Reverse(*session)));
         picked
@@ -149,13 +125,8 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_leaves_or_is_advised_by_eighths() {
+    fn a_crowd_leaves_by_eighths() {
         let (mut visitors, s) = (with(&[1; 800]), Duration::from_secs);
-        assert_eq!(
-            [0; 9].map(|at| visitors.advise(s(at)).len()),
-            [100, 100, 100, 100, 100, 100, 100, 100, 0]
-        );
-        assert_eq!(visitors.advise(s(10)).len(), 100);
         assert_eq!([(); 2].map(|()| visitors.shed(150, s(10)).len()), [100, 50]);
         assert_eq!(visitors.dismiss_all(s(10)).len(), 650);
     }

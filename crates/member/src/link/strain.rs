@@ -157,11 +157,6 @@ impl Strain {
         }
     }
 
-    /// What this node's pauses have lately added to the waits of those who use it.
-    pub fn jitter(&self, now: Duration) -> Duration {
-        self.pauses.get(now)
-    }
-
     pub(crate) fn checked(&mut self, took: Duration) {
         self.check_time = (15 * self.check_time + took.min(MAX_STALL)) / 16;
     }

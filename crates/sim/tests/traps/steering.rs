@@ -322,22 +322,6 @@ impl Crowd {
 }
 
 #[test]
-fn a_hub_that_keeps_pausing_sends_its_clients_to_another_host_and_one_that_stalls_once_does_not() {
-    const LEFT: &str = "all have left the hub that pauses";
-    needs("core.unsteady_hubs_are_left", LEFT, || {
-        let mut crowd = Crowd::new()?;
-        crowd.bid_for(1_500)?;
-        let (hub, _) = crowd.hub();
-        crowd.pause(&[hub], 250)?;
-        crowd.bid_for(3_000)?;
-        expect(crowd.hub() == (hub, GATEWAYS.len()), "one stall moves nobody")?;
-        crowd.pause(&[hub], 5_000)?;
-        expect(crowd.hub().0 != hub && crowd.hub().1 == GATEWAYS.len(), LEFT)?;
-        crowd.end()
-    });
-}
-
-#[test]
 fn clients_seldom_move_while_all_gateways_pause() {
     holds(|| {
         let mut crowd = Crowd::new()?;
