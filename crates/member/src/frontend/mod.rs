@@ -51,7 +51,6 @@ const OWN_COPIES: usize = 3;
 /// How much longer a silent leader is kept while nobody waits for it, since it may only be starved.
 const IDLE_GRACE: Duration = Duration::from_millis(500);
 const IN_USE_FOR: Duration = Duration::from_millis(500);
-const PAUSE_TIMER: Duration = Duration::from_millis(5);
 const NAMESPACES_PER_UNFOLLOW: usize = 4096;
 
 pub struct Frontend {
@@ -90,8 +89,6 @@ pub struct Frontend {
     locator: Locator,
     lag: Lag,
     was_reluctant: bool,
-    /// A node notices a pause only by a timer that comes late, so a possible heir keeps one running.
-    times_pauses_until: Duration,
 }
 
 #[derive(Default)]
@@ -153,7 +150,6 @@ impl Frontend {
             locator: Locator::default(),
             lag: Lag::default(),
             was_reluctant: false,
-            times_pauses_until: Duration::ZERO,
         }
     }
 
@@ -218,15 +214,10 @@ impl Frontend {
         self.lag.be_reluctant(now);
     }
 
-    /// Its leader says that one of the two keeps pausing.
-    pub(crate) fn hear_of_pauses(&mut self, who: Member, now: Duration) {
-        let until = now + 2 * crate::lead::steadiness::REVIEW_EVERY;
-        if who == self.me {
-            mark("core.unsteady_follower");
-            self.lag.be_unsteady(until, now);
-        } else {
-            self.times_pauses_until = until;
-        }
+    /// Its leader says that this member keeps pausing.
+    pub(crate) fn hear_of_pauses(&mut self, now: Duration) {
+        mark("core.unsteady_follower");
+        self.lag.be_unsteady(now + 2 * crate::lead::steadiness::REVIEW_EVERY, now);
     }
 
     /// Whether a leader that has been a suspect for this long may be kept for now.
@@ -472,7 +463,6 @@ impl Frontend {
             .chain(report_at)
             .chain(overdue_at)
             .chain(step_at)
-            .chain((now < self.times_pauses_until).then_some(now + PAUSE_TIMER))
             .chain(self.forwarder.deadline())
             .min()
     }

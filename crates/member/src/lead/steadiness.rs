@@ -1,4 +1,4 @@
-//! Finds the members of a busy committee whose machines keep pausing, and moves the work away from them.
+//! Finds the followers of a busy committee whose machines keep pausing, and has their gateways leave them.
 //!
 //! A majority hides such a follower from every writer but those of its own gateways. It cannot tell by itself, since it
 //! catches up as each pause ends. The leader can: it times each follower's signatures against its recent quickest.
@@ -9,9 +9,8 @@ use crate::host::Host;
 use crate::link::jitter::Jitter;
 use crate::messages::peer::MemberMessage;
 use crate::replica::Replica;
-use crate::steering::heirs::is_fit_to_lead;
 use keelway_format::Member;
-use keelway_marks::{mark, rule};
+use keelway_marks::rule;
 use keelway_raft::Index;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -20,9 +19,6 @@ pub(crate) const REVIEW_EVERY: Duration = Duration::from_millis(200);
 /// A follower is unsteady if its jitter passes twice the steadiest follower's, and this. The way through another site
 /// costs about as much.
 const UNSTEADY: Duration = Duration::from_millis(15);
-/// A leader hands over once its own pauses have given this at so many more reviews than not, to an heir with half of them.
-const UNSTEADY_LEADER: Duration = Duration::from_millis(15);
-const REVIEWS_BEFORE_HANDOVER: u32 = 5;
 /// A batch stands for no more time than this, so that a few late ones show nothing.
 const LONGEST_GAP: Duration = Duration::from_millis(10);
 /// A follower that signs nothing for this long has failed or lags, which others see to. Its backlog is not counted.
@@ -59,8 +55,6 @@ pub(crate) struct Steadiness {
     batches: VecDeque<Proposed>,
     followers: BTreeMap<Member, Follower>,
     review_at: Duration,
-    /// How many more of the recent reviews have found the leader unsteady than not.
-    reviews: u32,
 }
 
 impl Steadiness {
@@ -116,7 +110,7 @@ impl Steadiness {
 }
 
 impl Lead {
-    pub(super) fn review_steadiness(&mut self, replica: &mut Replica, host: &mut Host) {
+    pub(super) fn review_steadiness(&mut self, replica: &Replica, host: &mut Host) {
         let (now, steadiness) = (host.now.elapsed, &mut self.steadiness);
         if !self.pacing.is_busy(now) {
             return *steadiness = Steadiness::default();
@@ -128,41 +122,6 @@ impl Lead {
             if steadiness.is_unsteady(follower, now) && rule("core.unsteady_followers_are_left") {
                 host.out.post(replica.envelope(follower), MemberMessage::Unsteady(follower));
             }
-        }
-
-        // A leader that has too much to do is late as well, and so would its heir be.
-        let own = host.link.strain.pauses.get(now);
-        let is_unsteady = own > UNSTEADY_LEADER && !self.queues.has_aside();
-        steadiness.reviews = if is_unsteady {
-            REVIEWS_BEFORE_HANDOVER.min(steadiness.reviews + 1)
-        } else {
-            steadiness.reviews.saturating_sub(1)
-        };
-        for (follower, ..) in steadiness.signers(now).filter(|_| is_unsteady) {
-            host.out.post(replica.envelope(follower), MemberMessage::Unsteady(replica.seat.member));
-            host.steering.reports.ask(follower.node, REVIEW_EVERY, host.view.roster.size, now, &mut host.out);
-        }
-        if steadiness.reviews < REVIEWS_BEFORE_HANDOVER || !rule("core.unsteady_leaders_make_way") {
-            return;
-        }
-        // A leader makes no batch while it pauses, so only a follower can tell whether it has paused at the same time.
-        // The signatures cannot, since a machine that pauses also stalls its links, and so makes every follower seem uneven.
-        let pauses = |heir: Member| {
-            let report = host.steering.reports.within(&heir.node, 3 * REVIEW_EVERY, now);
-            report.map_or(own, |report| Duration::from_micros(report.pauses_us.into()))
-        };
-        let heirs = steadiness.signers(now).filter(|(heir, jitter, _)| {
-            2 * pauses(*heir) < own
-                && (2 * *jitter < own || rule("core.heirs_are_not_judged_through_a_stalled_link"))
-                && !steadiness.is_unsteady(*heir, now)
-                && !replica.is_moving()
-                && is_fit_to_lead(*heir, replica, host)
-        });
-        if let Some((heir, ..)) = heirs.min_by_key(|(_, jitter, quickest)| 4 * *jitter + *quickest)
-            && self.care.place_lead(heir, "this node keeps pausing", replica, host)
-        {
-            mark("core.unsteady_leader");
-            host.steering.bench.begin(now);
         }
     }
 }

@@ -21,11 +21,6 @@ impl Jitter {
         *self = Self { square: self.square(now) + delay * delay * lasting.div_duration_f64(SPAN), at: now };
     }
 
-    /// What came during a pause waited from all of it down to nothing, which has a third of the whole's square.
-    pub fn paused(&mut self, pause: Duration, now: Duration) {
-        self.note(pause, pause.min(LONGEST) / 3, now);
-    }
-
     /// It fades by plain arithmetic, which gives the simulator the same result on every machine.
     fn square(&self, now: Duration) -> f64 {
         let age = now.saturating_sub(self.at).div_duration_f64(SPAN);

@@ -4,7 +4,6 @@
 //! wait that ends in a verdict on another node stretches with the longest recent stall. Stalls far below
 //! a wait leave it as it is, and the stretch fades in seconds. No wait bears on safety.
 
-use super::jitter::Jitter;
 use keelway_marks::rule;
 use std::time::Duration;
 
@@ -117,7 +116,6 @@ pub struct Strain {
     stall: Peak,
     flush: Peak,
     delays: Delays,
-    pub(crate) pauses: Jitter,
     /// A running mean of the time from the arrival of a batch to the end of its check.
     pub(crate) check_time: Duration,
     pub flushes: Flushes,
@@ -144,7 +142,6 @@ impl Strain {
             && rule("core.own_stalls_stretch_waits")
         {
             self.stall.note(now - due, now);
-            self.pauses.paused(now - due, now);
             self.delayed(now - due, now);
         }
     }

@@ -45,7 +45,7 @@ pub struct Report {
     pub is_nearly_full: bool,
     /// It has lately waited for processors or for its disk much of the time.
     pub(crate) is_held_up: bool,
-    /// The [jitter](crate::link::jitter) of its own pauses.
+    /// Only a leader of 0.6.0 reads it, and never hands over for its own pauses to a node that says the most.
     pub(crate) pauses_us: u32,
     /// How long it has lately taken to check a batch.
     pub(crate) check_us: u32,

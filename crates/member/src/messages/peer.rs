@@ -346,7 +346,7 @@ pub enum MemberMessage {
     /// From a member that has fills to judge. Answered by `ThisFar`, with the same nonce.
     HowFar(u64),
     ThisFar(super::notes::Extent),
-    /// From the leader of a busy committee, at each review: this member, which is one of the two, keeps pausing.
+    /// From the leader of a busy committee, at each review: this follower keeps pausing. A leader of 0.6.0 may name itself.
     Unsteady(Member),
     /// Raft's acknowledgement, and what `Signed` would say of these batches in its term. It needs version 13.
     Acked(Ack, Vec<(Index, Signature)>),

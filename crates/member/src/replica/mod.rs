@@ -260,7 +260,9 @@ impl Replica {
                 namespaces.retain(|ns| self.owns(*ns));
                 self.lead.iter_mut().for_each(|lead| lead.restate(&namespaces));
             }
-            MemberMessage::Unsteady(who) if is_leader => self.frontend.hear_of_pauses(who, host.now.elapsed),
+            MemberMessage::Unsteady(who) if is_leader && who == self.seat.member => {
+                self.frontend.hear_of_pauses(host.now.elapsed)
+            }
             MemberMessage::Survey if is_leader => self.measure_distances(host),
             MemberMessage::Echo(sent_us) => {
                 host.out.post(self.envelope(from), MemberMessage::Echoed(sent_us))

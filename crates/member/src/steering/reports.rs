@@ -80,7 +80,7 @@ impl Report {
             declines: is_drained || troubles != Troubles::default(),
             troubles,
             is_nearly_full: host.is_nearly_full(),
-            pauses_us: host.link.strain.pauses.get(now).as_micros() as u32,
+            pauses_us: u32::MAX,
             is_held_up: host.link.strain.is_held_up(now),
             check_us: host.link.strain.check_time.as_micros() as u32,
             is_benched: host.steering.bench.holds(now),

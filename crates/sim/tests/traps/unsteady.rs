@@ -13,31 +13,25 @@ struct Load {
     stage: Stage,
     users: [usize; 2],
     unanswered: Vec<(Id, u64)>,
-    /// Whether what a pausing node sends in another 70 ms of every 250 waits for their end.
-    links_stall: bool,
 }
 
 impl Load {
     fn new() -> Result<Self, Failure> {
         let mut stage = Stage::with(three_sites())?;
         let users = [E, F].map(|node| stage.via(node));
-        let mut load = Self { stage, users, unanswered: Vec::new(), links_stall: false };
+        let mut load = Self { stage, users, unanswered: Vec::new() };
         load.go_on(1, &[])?;
         Ok(load)
     }
 
     /// Returns the longest wait. The `pausing` nodes stand still for 70 ms of every 250.
     fn go_on(&mut self, seconds: u64, pausing: &[usize]) -> Result<Duration, Failure> {
-        let (Self { stage, users, unanswered, links_stall }, mut longest_ms) = (self, 0);
+        let (Self { stage, users, unanswered }, mut longest_ms) = (self, 0);
         for step in 0..200 * seconds {
             unanswered.extend(users.map(|user| (send_bid(stage, user, "a bid"), stage.time().0)));
             pausing
                 .iter()
                 .for_each(|node| if step % 50 < 14 { stage.freeze(*node) } else { stage.thaw(*node) });
-            for node in pausing.iter().filter(|_| *links_stall) {
-                let left = if (25..39).contains(&(step % 50)) { 39 - step % 50 } else { 0 };
-                [A, B, C].into_iter().for_each(|to| stage.slow_down(*node, to, ms(5 * left)));
-            }
             stage.run_for(ms(5))?;
             unanswered.retain(|(bid, _)| stage.outcome(*bid).is_none());
             longest_ms = longest_ms.max(unanswered.first().map_or(0, |(_, at)| stage.time().0 - at));
@@ -61,28 +55,6 @@ fn gateways_leave_a_follower_that_keeps_pausing_and_return_once_it_has_stopped()
         load.go_on(1, &[])?;
         let letters = load.stage.take_letters();
         expect(letters.iter().all(|one| one.from != E || one.to == B), "E is back at B")?;
-        load.stage.end()
-    });
-}
-
-#[test]
-fn a_leader_that_keeps_pausing_hands_over() {
-    needs("core.unsteady_leaders_make_way", STEADY, || {
-        let mut load = Load::new()?;
-        load.go_on(4, &[A])?;
-        expect(load.go_on(6, &[A])? < ms(35), STEADY)?;
-        load.stage.end()
-    });
-}
-
-#[test]
-fn so_does_one_whose_links_stall_with_it() {
-    const LEAVES: &str = "it has given way within two seconds";
-    needs("core.heirs_are_not_judged_through_a_stalled_link", LEAVES, || {
-        let mut load = Load::new()?;
-        load.links_stall = true;
-        load.go_on(2, &[A])?;
-        expect(matches!(load.stage.leader(root()), Some(B | C)), LEAVES)?;
         load.stage.end()
     });
 }
