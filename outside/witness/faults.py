@@ -31,8 +31,6 @@ COUNTERS = [
     "parcels_carried",
     "hubs_lost",
     "relayed_pages",
-    "writes_copied",
-    "pages_covered",
 ]
 BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
 """Twice the length of queue at which a leader starts to ration keys."""

@@ -18,7 +18,6 @@
 
 mod backlogs;
 mod pulses;
-mod standbys;
 mod subscribers;
 mod traffic;
 mod tree;
@@ -31,7 +30,7 @@ use keelway_format::{Frontier, NsId, Page, PublicKey, Run, SealKey, Seq};
 use keelway_marks::rule;
 use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
 use pulses::Pulses;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,8 +41,6 @@ pub struct Feed {
     namespaces: BTreeMap<NsId, Subscribers>,
     pulses: Pulses,
     deserted: Vec<NsId>,
-    /// When standbys may lapse.
-    lapses: VecDeque<(Duration, NsId)>,
     pub backlogs: Backlogs,
 }
 
@@ -183,10 +180,7 @@ impl Feed {
     }
 
     pub fn remove_gateway(&mut self, gateway: PublicKey) {
-        self.retain(NsId([0; 32])..=NsId([0xff; 32]), |subscribers| {
-            subscribers.remove(gateway);
-            subscribers.standbys.remove(gateway);
-        });
+        self.retain(NsId([0; 32])..=NsId([0xff; 32]), |subscribers| subscribers.remove(gateway));
         self.backlogs.remove_gateway(gateway);
     }
 
@@ -220,7 +214,6 @@ impl Feed {
         let (left, is_public) = (std::mem::replace(&mut subscribers.tree, tree.clone()), may_read(&None));
         let (may_end, mut ended) = (has_change && !is_public, Vec::new());
         if may_end {
-            subscribers.standbys.bar(tree.size(), &may_read);
             ended = subscribers.keep_readers(may_read);
         }
         let copies = subscribers.gateways.route(fan_out, left.size());
@@ -247,8 +240,7 @@ impl Feed {
             gateways.traffic.note(entries.writes.len(), gateways.remote(), heavy_bytes_per_s, now);
             gateways.is_heavy()
         });
-        let standbys = self.namespaces.get(&ns).map(|known| &known.standbys).filter(|all| !all.is_empty());
-        if copies.is_empty() && standbys.is_none() {
+        if copies.is_empty() {
             return None;
         }
         let page = Arc::new(Page {
@@ -267,9 +259,6 @@ impl Feed {
                 gateway,
                 ToGateway::Page { page: page.clone(), terms, part: Part::Live(seals.collect()), outlook },
             );
-        }
-        for gateway in standbys.into_iter().flat_map(|all| all.covered(page.left.size(), now)) {
-            send(gateway, ToGateway::Page { page: page.clone(), terms, part: Part::Cover, outlook });
         }
         (digest.is_some() || outlook.throttle.pace().is_some()).then_some(page)
     }
@@ -298,7 +287,7 @@ impl Feed {
     fn retain(&mut self, ids: RangeInclusive<NsId>, mut change: impl FnMut(&mut Subscribers)) {
         let emptied = self.namespaces.extract_if(ids, |_, subscribers| {
             change(subscribers);
-            subscribers.gateways.all().next().is_none() && subscribers.standbys.is_empty()
+            subscribers.gateways.all().next().is_none()
         });
         self.deserted.extend(emptied.map(|(ns, _)| ns));
     }

@@ -1,6 +1,5 @@
 //! One namespace's subscribers.
 
-use crate::standbys::Standbys;
 use crate::tree::Tree;
 use crate::{Gateway, Past};
 use keelway_format::{Frontier, PublicKey, SealKey};
@@ -13,19 +12,12 @@ pub(crate) struct Subscribers {
     pub tree: Frontier,
     pub past: Past,
     pub gateways: Tree,
-    pub standbys: Standbys,
     readers: BTreeSet<(PublicKey, Reader)>,
 }
 
 impl Subscribers {
     pub fn new(tree: Frontier) -> Self {
-        Self {
-            standbys: Standbys::new(tree.size()),
-            tree,
-            past: Past::default(),
-            gateways: Tree::default(),
-            readers: BTreeSet::new(),
-        }
+        Self { tree, past: Past::default(), gateways: Tree::default(), readers: BTreeSet::new() }
     }
 
     pub fn add(&mut self, gateway: Gateway, reader: Reader, new_key: impl FnOnce() -> SealKey) {

@@ -69,17 +69,8 @@ impl Proof {
 
     /// The proof of the leaf at `position` alone, cut from this proof of all of `leaves`.
     pub fn narrow(&self, leaves: impl Iterator<Item = (u32, Hash)>, position: u32) -> Option<Self> {
-        self.narrow_to(leaves, |at| at == position)
-    }
-
-    /// The same for all the leaves that `is_kept` picks.
-    pub fn narrow_to(
-        &self,
-        leaves: impl Iterator<Item = (u32, Hash)>,
-        is_kept: impl Fn(u32) -> bool,
-    ) -> Option<Self> {
         let (mut given, mut siblings) = (self.siblings.iter(), Vec::new());
-        let known = leaves.map(|(at, leaf)| (at, (leaf, is_kept(at)))).collect();
+        let known = leaves.map(|(at, leaf)| (at, (leaf, at == position))).collect();
         let join = |&(left, on_left): &(Hash, bool), &(right, on_right): &(Hash, bool)| {
             siblings.extend((on_left != on_right).then_some(if on_left { right } else { left }));
             (node_hash(&left, &right), on_left || on_right)
@@ -140,9 +131,6 @@ mod tests {
                 for at in positions() {
                     assert_eq!(proof.narrow(shown.iter().copied(), at), Some(tree.prove([at])));
                 }
-                let kept = Vec::from_iter(positions().filter(|at| at % 3 > 0));
-                let expected = (!kept.is_empty()).then(|| tree.prove(kept));
-                assert_eq!(proof.narrow_to(shown.iter().copied(), |at| at % 3 > 0), expected);
                 shown[0].1 = Hash::default();
                 assert_ne!(proof.root(shown), Some(tree.root()));
             }

@@ -34,8 +34,6 @@ pub struct Limits {
     pub give_up: Duration,
     /// In a network of so many nodes, gateways come in crowds and have links to few members, so they dial sparingly.
     pub crowd_nodes: usize,
-    /// With so many receipts from a busy committee, or entries of one stream, the gateway keeps a second member ready.
-    pub busy_per_s: u64,
 }
 
 pub enum Output {
@@ -64,6 +62,4 @@ pub struct Counters {
     pub relays_replaced: u64,
     pub members_left: u64,
     pub requests_resent: u64,
-    pub writes_copied: u64,
-    pub pages_covered: u64,
 }

@@ -149,10 +149,6 @@ impl Follows {
         self.audience(ns).next().is_some()
     }
 
-    pub fn are_all_granted(&self, ns: NsId) -> bool {
-        self.ungranted.range((ns, FIRST_CALL)..=(ns, LAST_CALL)).next().is_none()
-    }
-
     pub fn has(&self, ns: NsId) -> bool {
         self.of(ns).next().is_some()
     }

@@ -7,7 +7,6 @@
 //! - `sessions` holds the open requests, within their limits, and `abandoned` those that nobody waits for any more.
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
-//! - `deputies` has a second member stand in while the first stalls.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
 //! - `streams` keeps those pages in order and with no gap, across any change of relay, member or leader.
@@ -21,7 +20,6 @@ mod arrears;
 mod barred;
 mod canaries;
 mod credit;
-mod deputies;
 mod digest;
 mod fills;
 mod follows;
@@ -104,7 +102,6 @@ pub struct Gateway {
     eased: Vec<NsId>,
     follows: Follows,
     witnesses: Witnesses,
-    deputies: deputies::Deputies,
     /// For checking members' pages.
     checks: Budget,
     barred: Barred,
@@ -132,7 +129,6 @@ impl Gateway {
             eased: Vec::new(),
             follows,
             witnesses,
-            deputies: Default::default(),
             checks,
             barred,
             goodwill: Default::default(),
@@ -289,7 +285,6 @@ impl Gateway {
         match message {
             ToGateway::Receipts { certificate, outlook, sessions } => {
                 let (committee, mut is_wanted) = (certificate.statement.committee, false);
-                let count = sessions.iter().map(|(_, verdicts, _)| verdicts.len()).sum();
                 for (session, verdicts, proof) in sessions {
                     let reply =
                         Reply::Verdicts(Verdicts { verdicts, proof, certificate: certificate.clone() });
@@ -298,7 +293,6 @@ impl Gateway {
                 if is_wanted {
                     self.routes.change(committee, |route| route.observe(from, outlook, &mut self.out, cx));
                 }
-                self.count_receipts((committee, from), count, cx.now);
             }
             ToGateway::Answer { committee, session, reply } => match (out.alias(session), reply) {
                 (SCOUT, Reply::Located { tag, .. }) => self.on_probe_answered((committee, from), tag, cx),
@@ -318,11 +312,9 @@ impl Gateway {
                 (session, reply) => _ = self.on_answer((committee, from), session, reply, cx),
             },
             ToGateway::Serving { committee, outlook, is_crowded } => {
-                self.deputies.hear(committee, from, Some(cx.now));
                 self.routes.change(committee, |route| route.serving(from, outlook, is_crowded, out, cx));
             }
             ToGateway::Reask(committee) => {
-                self.deputies.hear(committee, from, None);
                 self.routes.change(committee, |route| route.forsake(from, out, cx))
             }
             ToGateway::Lagging(committee) => {
@@ -351,7 +343,6 @@ impl Gateway {
     pub fn link_broke(&mut self, node: PublicKey, cx: Context<'_>) {
         self.out.linked.remove(&node);
         self.relay_down(node, cx);
-        self.deputies.link_broke(node);
         self.routes.change_using(node, |route| route.fail(node, &mut self.out, cx));
     }
 
@@ -416,7 +407,6 @@ impl Gateway {
                 note(&mut self.eased, open.ask.ns());
                 route.canaries.sent(open, cx.now);
                 let member = open.sent_to.expect("only writes with somewhere to go are held");
-                self.deputies.sent(open, cx.now);
                 self.out.forward((*committee, member), &open.ask, route.pace.unwrap_or_default(), cx.now);
             }
             route.credit.holds_any()
@@ -424,7 +414,6 @@ impl Gateway {
         while let Some(ns) = self.follows.streams.pop_overdue(cx.now) {
             self.advance(ns, cx);
         }
-        self.drive_deputies(cx);
         self.end_returns();
         self.ask_for_lines(cx);
         self.follows.recent.thin(cx.now);
@@ -441,13 +430,8 @@ impl Gateway {
 
     /// When to poll again, if no input comes first.
     pub fn deadline(&self) -> Option<Duration> {
-        let deadlines = [
-            self.routes.deadline(),
-            self.out.deadline(),
-            self.follows.deadline(),
-            self.witnesses.deadline(),
-            self.deputies.deadline(),
-        ];
+        let deadlines =
+            [self.routes.deadline(), self.out.deadline(), self.follows.deadline(), self.witnesses.deadline()];
         deadlines.into_iter().flatten().min()
     }
 
@@ -507,7 +491,6 @@ impl Gateway {
         let (to, pace) = ((open.committee, member), route.pace.unwrap_or_default());
         if !matches!(open.way, Way::Held | Way::Rides) {
             route.canaries.sent(open, cx.now);
-            self.deputies.sent(open, cx.now);
         }
         match open.way {
             Way::Direct if open.has_own_tag() => {
@@ -584,22 +567,13 @@ impl Gateway {
         {
             *why = Decline::Busy { retry_ms: BUSY_RETRY_MS };
         }
-        if let Reply::Verdicts(mut batch) = reply {
-            let writes = self.deputies.twins.name_all(session, &batch, &self.sessions);
+        if let Reply::Verdicts(batch) = reply {
             let is_wanted = |one: &&Judged| {
                 let call = (session, one.tag);
                 !self.ends_abandoned(from, call, cx)
                     && self.settle(from, call, Answer::Verdict(one.verdict), cx)
             };
-            let wanted = batch.verdicts.iter().filter(is_wanted).map(|one| one.position);
-            let is_wanted = match writes {
-                Some(writes) => {
-                    let wanted = Vec::from_iter(wanted);
-                    deputies::twins::keep_only(&mut batch, &wanted, writes);
-                    !wanted.is_empty()
-                }
-                None => wanted.count() > 0,
-            };
+            let is_wanted = batch.verdicts.iter().filter(is_wanted).count() > 0;
             if is_wanted {
                 self.out.reply(session, Reply::Verdicts(batch));
             }
@@ -643,13 +617,11 @@ impl Gateway {
         cx: Context<'_>,
     ) -> bool {
         self.routes.get_mut(committee).into_iter().for_each(|route| route.canaries.forget(call));
-        self.deputies.heard_of((committee, from), call);
         let is_sending = self.is_sending(from, cx.now);
         // Or a client could have another's key barred, by sending its write under the tag of a bad one.
         let is_sure = self.sessions.is_sure_of(call) || !rule("core.reused_tags_bar_no_key");
         let was_asked = |open: &&mut Open| {
-            let is_copy = open.copied_to == Some((committee, from)) && matches!(answer, Answer::Verdict(_));
-            (open.sent_to == Some(from) || is_copy || !rule("gateway.answers_come_from_the_asked"))
+            (open.sent_to == Some(from) || !rule("gateway.answers_come_from_the_asked"))
                 && open.committee == committee
         };
         let Some(open) = self.sessions.get_mut(call).filter(was_asked) else { return false };
@@ -680,11 +652,7 @@ impl Gateway {
         if open.brings_entries() {
             self.out.trace.ended(Stage::GatewayRange, open.ask.came_at, cx.now);
         }
-        let has_twin = open.copied_to.is_some();
         if let What::Write(write) = &open.ask.what {
-            if matches!(answer, Answer::Verdict(_)) {
-                self.deputies.answered(open, from, cx.now);
-            }
             if let Some(sent_at) = open.sent_at {
                 self.out.trace.ended(Stage::GatewayHeld, open.ask.came_at, sent_at);
                 self.out.trace.ended(Stage::GatewayAsked, sent_at, cx.now);
@@ -702,7 +670,7 @@ impl Gateway {
                 self.sessions.count_stranger(call.0, cx.now);
             }
         }
-        self.remove(call, has_twin);
+        self.remove(call, false);
         true
     }
 

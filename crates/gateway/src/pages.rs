@@ -174,14 +174,8 @@ impl Gateway {
         outlook: Outlook,
         cx: Context<'_>,
     ) {
-        if matches!(part, Part::Cover) {
-            return self.on_cover(from, page, terms, cx);
-        }
         let is_source = self.is_source(from, page, cx);
         if let Part::Live(leaves) = part {
-            if is_source {
-                self.time_source(page, terms, cx);
-            }
             self.pass_on((from, is_source), page, terms, leaves, cx);
         }
         if is_source {

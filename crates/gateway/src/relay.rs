@@ -54,7 +54,6 @@ impl Gateway {
                 || !rule("gateway.relayed_pages_are_sealed")
         });
         if is_sealed {
-            self.time_source(page, terms, cx);
             self.witnesses.brought(ns, page.last(), cx.now);
         }
         if page.last() <= had {

@@ -48,8 +48,6 @@ const OFFER_WAIT: Duration = Duration::from_millis(10);
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
 /// A member that has kept something back or forged a page is not believed for this long.
 const SHUN_FOR: Duration = Duration::from_secs(60);
-/// A member whose deputy has taken its place counts as crowded for this long, since it may well stall again.
-const WARY_FOR: Duration = Duration::from_secs(3);
 /// A question to a committee that is only slow counts as this many, toward the wait before the next.
 const SLOW_SEEKS: u32 = 4;
 /// After this many questions in vain, even such a member is better than none.
@@ -111,10 +109,6 @@ pub(crate) struct Route {
     /// None while one is sought.
     pub member: Option<PublicKey>,
     pub leader: Option<PublicKey>,
-    /// See [`crate::deputies`].
-    pub deputy: Option<PublicKey>,
-    /// The deputy, while it takes the new writes of a member that stalls.
-    pub detour: Option<PublicKey>,
     /// Terms start again in each era.
     term: Option<u64>,
     era: Era,
@@ -125,8 +119,6 @@ pub(crate) struct Route {
     avoided: BTreeMap<PublicKey, Flaw>,
     /// The members whose offers do not count, each with until when. They are always a minority.
     shunned: Vec<(PublicKey, Duration)>,
-    /// The last member that was left for its deputy, and until when that counts against it.
-    wary_of: Option<(PublicKey, Duration)>,
     /// It concerns the silence since `heard_at`.
     pub probe: Option<Probe>,
     pub canaries: Canaries,
@@ -170,15 +162,12 @@ impl Route {
             committee,
             member: None,
             leader: None,
-            deputy: None,
-            detour: None,
             term: None,
             era: cx.directory.era_at(&committee),
             pace: None,
             credit: Credit::default(),
             avoided: BTreeMap::new(),
             shunned: Vec::new(),
-            wary_of: None,
             probe: None,
             canaries: Canaries::default(),
             targets: Vec::new(),
@@ -251,20 +240,7 @@ impl Route {
     }
 
     fn best(&self, out: &Outbox, cx: Context<'_>) -> Option<PublicKey> {
-        self.best_of(self.members(cx), out, cx)
-    }
-
-    pub fn best_of(
-        &self,
-        nodes: impl Iterator<Item = PublicKey>,
-        out: &Outbox,
-        cx: Context<'_>,
-    ) -> Option<PublicKey> {
-        nodes.min_by_key(|node| self.rank(*node, out, cx))
-    }
-
-    pub fn may_use(&self, node: PublicKey, cx: Context<'_>) -> bool {
-        self.avoided.get(&node) != Some(&Flaw::Lost) && self.members(cx).any(|member| member == node)
+        self.members(cx).min_by_key(|node| self.rank(*node, out, cx))
     }
 
     /// Counts one more open request. A route that had none tries the best member without asking first.
@@ -301,7 +277,6 @@ impl Route {
         let target = match kind {
             _ if self.void.is_some() => None,
             Kind::Query => self.member,
-            Kind::Write if self.detour.is_some() => self.detour,
             Kind::Ordered if self.last_write_to.is_some() && self.waiting > 1 => self.last_write_to,
             Kind::Write | Kind::Ordered
                 if self.pace.is_some() && rule("gateway.busy_writes_use_a_member") =>
@@ -313,7 +288,7 @@ impl Route {
             Kind::Write if self.last_write_to == self.member && self.waiting > 1 => self.member.or(leader),
             Kind::Write | Kind::Ordered | Kind::Apart => leader.or(self.member),
         }?;
-        if kind != Kind::Query && self.detour != Some(target) {
+        if kind != Kind::Query {
             self.last_write_to = Some(target);
         }
         let held = self.targets.iter_mut().find(|(node, _)| *node == target);
@@ -437,8 +412,6 @@ impl Route {
         }
         self.is_slow |= self.member == Some(from);
         self.avoided.remove(&from);
-        let is_wary = self.wary_of.is_some_and(|(node, until)| node == from && cx.now < until);
-        let is_crowded = is_crowded || (is_wary && rule("gateway.stalled_members_are_distrusted"));
         self.avoided.extend(is_crowded.then_some((from, Flaw::Crowded)));
         self.avoided.extend(is_shunned.then_some((from, Flaw::Lost)));
         self.enter_term(from, outlook, out, cx);
@@ -467,7 +440,6 @@ impl Route {
 
     pub fn take_offer(&mut self, out: &mut Outbox) {
         let Some((node, _)) = self.offer.take() else { return };
-        self.detour = None;
         if self.member.replace(node).is_some_and(|old| old != node) {
             mark("gateway.better_member");
             out.counters.members_left += 1;
@@ -506,15 +478,6 @@ impl Route {
     /// `node` cannot be reached.
     pub fn fail(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
         self.avoided.insert(node, Flaw::Lost);
-        // A follower's deputy has offered to serve already, and under a leader that is still there.
-        if self.member == Some(node)
-            && self.leader != Some(node)
-            && let Some(deputy) = self.deputy.filter(|deputy| self.may_use(*deputy, cx))
-        {
-            mark("gateway.deputy_promoted");
-            (self.offer, self.wary_of) = (Some((deputy, cx.now)), Some((node, cx.now + WARY_FOR)));
-            self.take_offer(out);
-        }
         self.forsake(node, out, cx);
     }
 
@@ -535,8 +498,6 @@ impl Route {
         self.offer.take_if(|(offered, _)| *offered == node);
         self.doubted.take_if(|(doubted, _)| *doubted == node);
         self.last_write_to.take_if(|last| *last == node);
-        self.detour.take_if(|detour| *detour == node);
-        self.deputy.take_if(|deputy| *deputy == node);
         self.leader.take_if(|leader| *leader == node);
         if self.holds(node) {
             self.void.get_or_insert_default().push(node);

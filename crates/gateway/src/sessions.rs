@@ -35,8 +35,6 @@ pub(crate) struct Open {
     pub committee: Prefix,
     /// The node that owes the answer.
     pub sent_to: Option<PublicKey>,
-    /// A deputy whose verdict counts too.
-    pub copied_to: Option<(Prefix, PublicKey)>,
     /// When it left for that node. None while it waits here.
     pub sent_at: Option<Duration>,
     pub way: Way,
@@ -56,7 +54,6 @@ impl Open {
             order,
             committee,
             sent_to: None,
-            copied_to: None,
             sent_at: None,
             way: Way::Direct,
             is_granted: false,
@@ -324,7 +321,6 @@ mod tests {
         large_out_bytes: 0,
         give_up: Duration::ZERO,
         crowd_nodes: 50,
-        busy_per_s: 0,
     };
 
     /// How many such queries a new connection gets to open.

@@ -171,10 +171,6 @@ pub struct Counters {
     pub members_left: u64,
     /// Sent by this gateway a second time, because a member had failed or had dropped them.
     pub requests_resent: u64,
-    /// Sent by this gateway to a second member too, because the first was late.
-    pub writes_copied: u64,
-    /// Taken by this gateway from a second member, because the first was late.
-    pub pages_covered: u64,
     /// Copies of live pages that this node has sent to gateways as a member.
     pub pages_sent: u64,
     /// Told to prefer another member, because this one lagged or its link was needed for batches.

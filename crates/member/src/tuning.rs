@@ -60,8 +60,6 @@ pub struct Tuning {
     pub forward_bytes: usize,
     /// A committee with more writes than this is busy: gateways send them through their nearest members, at a pace.
     pub busy_writes: Rate,
-    /// A gateway with so many of its receipts, or entries of one stream, keeps a second member ready.
-    pub busy_gateway_per_s: u64,
     /// The longest that a gateway or a follower holds a request back in order to send it with others.
     pub senders_pace: Duration,
     /// The longest that a node's leaders wait between their rounds of batches.
@@ -159,7 +157,6 @@ impl Tuning {
             large_out_bytes,
             give_up,
             crowd_nodes,
-            busy_per_s: self.busy_gateway_per_s,
         }
     }
 }
@@ -200,7 +197,6 @@ impl Default for Tuning {
             member_lag: Duration::from_millis(100),
             forward_bytes: 16 << 20,
             busy_writes: Rate::new(2000, 256),
-            busy_gateway_per_s: 400,
             senders_pace: Duration::from_millis(2),
             longest_beat: Duration::from_millis(4),
             batch_bytes: 1 << 20,

@@ -12,7 +12,7 @@ mod packing;
 pub use ask::{Ask, Asker, OVERHEAD_BYTES, Question, Session, What, request_bytes};
 pub use changes::{is_long_list, is_revocation, may_be_urgent};
 pub use message::{
-    COVER_LASTS, Forwarded, NAMESPACES_PER_SEEK, NAMESPACES_PER_WATCH, Outlook, Part, Reader, STANDBY_TAG,
-    Terms, Throttle, ToGateway, ToMember,
+    Forwarded, NAMESPACES_PER_SEEK, NAMESPACES_PER_WATCH, Outlook, Part, Reader, Terms, Throttle, ToGateway,
+    ToMember,
 };
 pub use packing::{Packer, Unpacker};

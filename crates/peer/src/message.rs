@@ -14,9 +14,6 @@ use std::time::Duration;
 pub const NAMESPACES_PER_SEEK: usize = 32;
 /// How many namespaces one [`ToMember::Watch`], [`ToMember::Resume`] or [`ToGateway::Grown`] names.
 pub const NAMESPACES_PER_WATCH: usize = 4096;
-/// A follow under this tag and one of a gateway's own sessions brings no page until a [`ToMember::Cover`] asks for them.
-pub const STANDBY_TAG: Tag = Tag::MAX;
-pub const COVER_LASTS: Duration = Duration::from_millis(200);
 
 /// A reader's key, or None for those who showed no token.
 pub type Reader = Option<PublicKey>;
@@ -25,6 +22,14 @@ pub type Reader = Option<PublicKey>;
 pub struct Forwarded {
     pub session: Session,
     pub request: Request,
+}
+
+impl Forwarded {
+    /// Whether this is the follow with which a gateway of 0.6.0 keeps a second member in reserve. That gateway waits for
+    /// no answer to it, and wants no pages.
+    pub fn stands_by(&self) -> bool {
+        self.session.is_own() && matches!(self.request, Request::Query { tag: Tag::MAX, .. })
+    }
 }
 
 /// Any node in the roster may send these. Each concerns only that node's own requests and subscriptions.
@@ -79,13 +84,12 @@ pub enum ToMember {
         had: Seq,
         until: Seq,
     },
-    /// The same as `Ask`, for writes that another member has been slow to answer. The receiver may drop them.
+    /// Only 0.6.0 sends it, with writes that another member still owes their answers. It is dropped.
     Copies {
         committee: Prefix,
         requests: Vec<Forwarded>,
     },
-    /// The sender [stands by](STANDBY_TAG), and wants the entries after `had` and the pages of the next [`COVER_LASTS`].
-    /// With None it wants no more.
+    /// Only 0.6.0 sends it, for pages that another member still owes. It is dropped.
     Cover {
         committee: Prefix,
         ns: NsId,
@@ -100,7 +104,7 @@ pub struct Terms {
     pub is_public: bool,
     /// The latest that the time may be. The head's stamp may be early.
     pub latest: Time,
-    /// Whether the member has so few that each may stand by at another.
+    /// Only a member of 0.6.0 sets it, to let gateways [stand by](Forwarded::stands_by). Seals cover it.
     pub has_few_gateways: bool,
 }
 
@@ -118,8 +122,6 @@ pub enum Part {
     /// It is new, and the gateway passes it to these leaves, each with its seal.
     Live(Vec<(PublicKey, Seal)>),
     Missed,
-    /// The gateway has asked for cover. It changes no private policy.
-    Cover,
 }
 
 /// How a member sees its committee.

@@ -188,9 +188,6 @@ fn node_limits(dice: &mut Dice) -> Tuning {
     // With the default, no run has enough writes to send them through followers.
     if dice.chance(0.5) {
         limits.busy_writes = dice.pick(&[Rate::new(1, 1), Rate::new(20, 2)]);
-        if limits.workers != 1 {
-            limits.busy_gateway_per_s = 1;
-        }
     }
     limits.offer_bytes = limits.offer_bytes.min(limits.catch_up_bytes);
     limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10, ROOMY_RESERVE_BYTES]);

@@ -57,7 +57,8 @@ impl Node {
     pub(super) fn on_gateway_message(&mut self, gateway: PublicKey, message: ToMember) {
         let Self { host, committees, .. } = self;
         match message {
-            ToMember::Ask { committee, requests } => {
+            ToMember::Ask { committee, mut requests } => {
+                requests.retain(|one| !one.stands_by());
                 host.member.link.tick.request(host.member.now.elapsed);
                 self.on_ask(gateway, committee, requests)
             }
@@ -118,17 +119,7 @@ impl Node {
                     replica.resend(gateway, ns, (had, until), host);
                 }
             }
-            ToMember::Copies { committee, mut requests } => {
-                if let Some(replica) = committees.touch(&committee) {
-                    replica.frontend.sift_copies(&mut requests, host.now.elapsed);
-                    self.on_ask(gateway, committee, requests);
-                }
-            }
-            ToMember::Cover { committee, ns, had } => {
-                if let Some(replica) = committees.touch(&committee) {
-                    replica.cover(gateway, ns, had, host);
-                }
-            }
+            ToMember::Copies { .. } | ToMember::Cover { .. } => {}
             ToMember::Unwatch { committee, ns } => {
                 if let Some(replica) = committees.touch(&committee) {
                     replica.frontend.watchers.remove(gateway, ns);

@@ -112,8 +112,6 @@ impl Node {
             relays_replaced: gateway.relays_replaced,
             members_left: gateway.members_left,
             requests_resent: gateway.requests_resent,
-            writes_copied: gateway.writes_copied,
-            pages_covered: gateway.pages_covered,
             ..own
         }
     }

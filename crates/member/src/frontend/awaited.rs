@@ -16,7 +16,7 @@ use keelway_format::{
     Statement, Time,
 };
 use keelway_marks::{mark, rule};
-use keelway_peer::{Outlook, Part, Reader, STANDBY_TAG, Terms, ToGateway};
+use keelway_peer::{Outlook, Part, Reader, Terms, ToGateway};
 use keelway_store::Growth;
 use rand::RngExt;
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,15 +51,13 @@ impl Awaited {
     /// Shows the feed the batch's sections, and subscribes the follows that the batch grants. The tips stand just after
     /// the batch. False if one of them is not at its section's end, which no honest leader brings about.
     pub(super) fn state_heads(&mut self, growths: &[Growth], feed: &mut Feed, host: &mut Host) -> bool {
-        let mut asked: BTreeMap<u32, Vec<(PublicKey, Reader, bool)>> = BTreeMap::new();
-        for Routed { gateway, session, tag, answer } in &self.answers {
-            let stands_by = session.is_own() && *tag == STANDBY_TAG;
+        let mut asked: BTreeMap<u32, Vec<(PublicKey, Reader)>> = BTreeMap::new();
+        for Routed { gateway, answer, .. } in &self.answers {
             if let Answer::Query { section, query, reader, .. } = answer {
-                asked.entry(*section).or_default().extend((*query == Query::Follow).then_some((
-                    *gateway,
-                    reader.map(|(key, _)| key),
-                    stands_by,
-                )));
+                asked
+                    .entry(*section)
+                    .or_default()
+                    .extend((*query == Query::Follow).then_some((*gateway, reader.map(|(key, _)| key))));
             }
         }
         if asked.is_empty() && feed.is_empty() {
@@ -86,11 +84,7 @@ impl Awaited {
                 |reader: &Reader| policy.is_some_and(|policy| policy.may_read_in(era, reader.as_ref()));
             let (tree, is_public) = (tip.log.tree(), may_read(&None));
             let publication = feed.advance(ns, tree, changed.contains(&ns), host.tuning.fan_out, may_read);
-            for (gateway, reader, stands_by) in follows.iter().flatten().filter(|one| may_read(&one.1)) {
-                if *stands_by {
-                    feed.stand_by(*gateway, ns, *reader, tree, host.now.elapsed);
-                    continue;
-                }
+            for (gateway, reader) in follows.iter().flatten().filter(|one| may_read(&one.1)) {
                 let site = host.nodes.get(gateway).map(|info| SiteId::of(&info.site));
                 let gateway = Gateway {
                     key: *gateway,
@@ -107,9 +101,12 @@ impl Awaited {
             }
             if follows.is_some() || publication.is_some() {
                 let (head, tree) = (tip.log.head(section.time), tree.clone());
-                let has_few_gateways = feed.has_few_gateways(ns);
-                let terms =
-                    Terms { era: self.statement.era(), is_public, latest: head.time, has_few_gateways };
+                let terms = Terms {
+                    era: self.statement.era(),
+                    is_public,
+                    latest: head.time,
+                    has_few_gateways: false,
+                };
                 self.heads.insert(at, Stated { head, position: items - 1, tree, terms, publication });
             }
         }
@@ -147,7 +144,6 @@ impl Awaited {
             let to = Recipient { committee: self.statement.committee, gateway, session, tag };
             match answer {
                 Answer::Verdict { .. } => {}
-                _ if session.is_own() && tag == STANDBY_TAG => {}
                 Answer::Declined(why) => host.out.answer(to, Reply::Declined { tag, why }),
                 Answer::Query { section, query, reader, aged } => {
                     let Some((head, stated)) = heads.get(&section).zip(self.heads.get(&section)) else {

@@ -10,7 +10,6 @@
 
 mod awaited;
 mod backlogs;
-mod deputy;
 mod fills;
 mod forwarder;
 mod lag;
@@ -33,7 +32,7 @@ use keelway_format::challenge::Period;
 use keelway_format::wire::{Query, Reply, Request};
 use keelway_format::{Certificate, Era, ItemTree, Member, NsId, Prefix, PublicKey, Statement, Time};
 use keelway_marks::{mark, rule};
-use keelway_peer::{Forwarded, Outlook, STANDBY_TAG, Throttle, ToGateway};
+use keelway_peer::{Forwarded, Outlook, Throttle, ToGateway};
 use keelway_raft::{Config, Index, Term};
 use keelway_store::Growth;
 use lag::Lag;
@@ -74,7 +73,6 @@ pub struct Frontend {
     askers: BTreeSet<PublicKey>,
     /// Whether a gateway has asked for anything since the last batch.
     is_wanted: bool,
-    last_batch_at: Duration,
     forwarder: Forwarder,
     samples: samples::Samples,
     /// The answers for batches that are not checked yet, each with when it came.
@@ -138,7 +136,6 @@ impl Frontend {
             seekers: BTreeSet::new(),
             askers: BTreeSet::new(),
             is_wanted: false,
-            last_batch_at: Duration::ZERO,
             forwarder: Forwarder::default(),
             samples: Default::default(),
             manifests: VecDeque::new(),
@@ -244,9 +241,7 @@ impl Frontend {
             Request::Ticket(_) => (request.session, None),
             _ => return,
         };
-        if let Some(Served { in_use_until, .. }) = self.gateways.get_mut(&gateway)
-            && tag != Some(STANDBY_TAG)
-        {
+        if let Some(Served { in_use_until, .. }) = self.gateways.get_mut(&gateway) {
             let follows = matches!(request.request, Request::Query { query: Query::Follow, .. });
             *in_use_until =
                 if follows { Duration::MAX } else { (host.now.elapsed + IN_USE_FOR).max(*in_use_until) };
@@ -322,7 +317,7 @@ impl Frontend {
         host: &mut Host,
     ) {
         host.clocks.see_stamp(batch.header.time, config, host.now, &mut host.out);
-        (self.is_wanted, self.last_batch_at) = (false, host.now.elapsed);
+        self.is_wanted = false;
         let leads = self.serving == Some((statement.term, self.me));
         if self.gateways.is_empty() && !leads {
             self.manifests.retain(|(_, index, _)| *index > statement.index);
@@ -441,7 +436,6 @@ impl Frontend {
         }
         let step_at = self.watch_lag(progress, host);
         self.send_bundle(host);
-        let lapse_at = self.feed.lapse(now);
         for namespaces in
             self.feed.take_deserted().chunks(NAMESPACES_PER_UNFOLLOW).filter(|_| leader != self.me)
         {
@@ -459,7 +453,6 @@ impl Frontend {
         let overdue_at = self.lag.deadline().filter(|at| now < *at && !self.gateways.is_empty());
         expiry
             .chain(pulse_at)
-            .chain(lapse_at)
             .chain(report_at)
             .chain(overdue_at)
             .chain(step_at)
