@@ -1,11 +1,13 @@
 # A second member stands in for one that stalls
 
+> Deputies were [deleted in 0.7.0](mechanisms-on-trial.md). [The patch](deputies.patch) has their code, rules and scripts.
+
 ## The problem
 
 On 15 machines in three sites, a calm second's p99 was 64 to 80 ms and whole runs had 191 to 346. In [the traced run](where-the-time-goes.md), the last five machines were those of one site, whose only follower had lost its processors for a moment.
 A majority of the other members was well all the while. [Leaving that follower](unsteady-members.md) takes hundreds of ms, which is longer than most stalls, and a spike of 3 s can bear 200 ms in all.
 
-[Steering](steering.md) had made a second path affordable, since a few dozen gateways now carry nearly all the bids. [The rules](../crates/core/README.md#deputies) are in the core's README.
+[Steering](steering.md) had made a second path affordable, since a few dozen gateways now carry nearly all the bids.
 
 ## The limit
 
@@ -78,5 +80,3 @@ Nothing was deleted, and arrears, fills and pulses stay too: released clients as
 - A gateway that runs on a member's node has no deputy, and one whose member is the leader sends no copies.
 - A member with over 16 gateways for a stream gives them no cover.
 - A stall that begins while a follow is being granted, or that spans a change of a private policy, holds readers as before.
-
-`crates/sim/tests/traps/deputies.rs` has the scripts.

@@ -1,5 +1,7 @@
 # A gateway has one ordered stream
 
+> Since 0.7.0 a member [keeps no tail](mechanisms-on-trial.md) of the batches that it has not published.
+
 ## The problem
 
 On 15 machines, with a spike to 80,000 bids a second and 77 nodes killed in it, readers trailed writers by 2.6 to 3.4 times and took up to ten seconds to catch up. Pages waited little at their members.

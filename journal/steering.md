@@ -1,5 +1,7 @@
 # Clients move to a few gateways
 
+> Since 0.7.0 a hub that pauses [gives no advice to leave](mechanisms-on-trial.md).
+
 ## The problem
 
 With 1,200 gateways on 15 machines, each has 33 bids a second. [Hubs on the links](hubs.md) spared the members' packets, but every bid still woke a cold gateway at least twice, for 260 to 600 µs in all.

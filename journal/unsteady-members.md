@@ -1,5 +1,7 @@
 # Members whose machines keep pausing
 
+> A leader's handover for its own pauses was [deleted in 0.7.0](mechanisms-on-trial.md).
+
 ## The problem
 
 Other tenants take up to half of a virtual machine's cores, in pauses of 30 to 300 ms. A majority hides such a follower from the committee, and not from its own gateways.

@@ -10,3 +10,5 @@ It now uses the weight, and a longer gap comes from the disk in parts. The two b
 A live page is bounded by its batch, and a range by the store, both by weight.
 
 `a_page_of_short_entries_is_bounded_by_what_they_count_for` fails without it. In the script the largest of 30 pages had 127,100 entries. Nothing else changed.
+
+Tails have since been [deleted](../mechanisms-on-trial.md), with that test. The script still guards the other ways in which a gap is sent.
