@@ -4,6 +4,7 @@ Each scenario runs with single writes and again with gathering forced on, and ex
 """
 
 import json
+import subprocess
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -91,8 +92,14 @@ def test_a_retry_gets_its_first_number_whatever_has_happened_since(
                     ):
                         assert told["receipt"]
             asked = network.cli("fate", lot.ns, "--id", line.id, "--key", "shipper")
+            retry = "write", lot.ns, line.data.decode(), "--id", line.id, "--key", "shipper"
             if is_shown:
-                asked += network.cli("write", lot.ns, line.data.decode(), "--id", line.id, "--key", "shipper")
+                asked += network.cli(*retry)
+            else:
+                with pytest.raises(subprocess.CalledProcessError) as failed:
+                    network.cli(*retry)
+                told = json.loads(failed.value.stdout)
+                assert (failed.value.returncode, fate(told), told["id"]) == (5, unshown, line.id)
             assert {(fate(one), one["id"]) for one in asked} == {(line.seq, line.id)}
 
     check(1)

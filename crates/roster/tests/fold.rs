@@ -273,6 +273,18 @@ fn only_the_stewards_replace_an_operators_key_or_repeat_a_record() {
 }
 
 #[test]
+fn a_withdrawal_from_a_fast_clock_covers_tickets_only_if_it_is_at_most_a_day_ahead() {
+    const DAY: u64 = 86_400_000;
+    let app = key(20).public();
+    let ticket = |issued| Ticket::draft(app, Time(issued), Time(9)).signed(&key(ACME), NsId::default());
+    for (through, last) in [(DAY, keelway_roster::DATED_AHEAD_MS), (DAY + 1, 0)] {
+        let mut roster = opened_at(version::V0_6);
+        append(&mut roster, ACME, Record::Withdrawal { key: app, through: Time(through) }.action());
+        assert!(roster.is_withdrawn(&ticket(last)) && !roster.is_withdrawn(&ticket(last + 1)), "{through}");
+    }
+}
+
+#[test]
 fn a_withdrawal_reaches_neither_far_ahead_nor_a_later_keys_tickets() {
     const AHEAD: u64 = keelway_roster::DATED_AHEAD_MS;
     let (mut roster, app) = (opened_at(version::V0_6), key(20).public());

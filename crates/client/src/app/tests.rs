@@ -51,6 +51,17 @@ struct World {
 
 impl World {
     fn send(&mut self, at: usize, signer: u8, action: Action) -> Option<()> {
+        self.send_planned(at, signer, action, None)
+    }
+
+    /// A write that was `planned` from an earlier history of its namespace names that, as a sweep's does.
+    fn send_planned(
+        &mut self,
+        at: usize,
+        signer: u8,
+        action: Action,
+        planned: Option<&History>,
+    ) -> Option<()> {
         let copies_recovery = at != CATALOG && action.changes().iter().any(|one| one.recovery().is_some());
         let name = copies_recovery.then(|| self.rights().missing_recovery_copy(&self.history(at))).flatten();
         let deadline = Time(self.time + 1);
@@ -61,12 +72,18 @@ impl World {
         let (Space { log, entries, .. }, time) = (&mut self.spaces[at], Time(self.time));
         let last = entries.iter().rfind(|entry| entry.write.body.action.kind() == "withdraw");
         let since = last.filter(|_| action.changes().iter().any(|change| change.gives().is_some()));
-        let order = Order::knowing(0, since.map_or(0, |last| last.seq), None);
+        let order = match planned {
+            Some(lot) if action.changes()[0].gives().is_some() => {
+                Order::knowing(0, lot.last_withdrawal, None)
+            }
+            Some(lot) => Order::planned_from(lot.reading()),
+            None => Order::knowing(0, since.map_or(0, |last| last.seq), None),
+        };
         let body = Body { order, ..Body::new(log.ns(), id, action) };
         let write = Hashed::new(Write { body, signers: Signers::Key(key(signer), Signature([0; 64])) });
-        (log.judge(&write, time, Known::NEW) == Decision::Accept).then(|| {
-            entries.push(Entry { seq: log.append(&write, time, |_, _| {}), time, write: write.write })
-        })
+        (log.judge(&write, time, Known::NEW) == Decision::Accept && log.holds_back(&write).is_none()).then(
+            || entries.push(Entry { seq: log.append(&write, time, |_, _| {}), time, write: write.write }),
+        )
     }
 
     fn change(&mut self, at: usize, signer: u8, change: Change) -> Option<()> {

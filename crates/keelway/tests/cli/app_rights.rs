@@ -267,6 +267,7 @@ fn an_admins_listing_brings_no_role_and_no_ban() {
     shell.ok(&format!(r#"keelway write house '{{"ns":"{payroll}"}}' --key rogue"#));
     shell.ok("keelway app grant house friend --role admin; keelway revoke payroll rogue --grants fall");
     shell.exits(5, "keelway revoke house clerk --ungranted --key rogue");
+    assert!(shell.exits(3, "keelway write house bid --key clerk").stderr.contains("revoked"));
     shell.ok("keelway app revoke house rogue --grants fall");
     assert_eq!(["friend", "clerk"].map(|key| writes(&shell, "payroll", key)), [false, true]);
 }

@@ -9,10 +9,23 @@ fn holds(world: &World, at: usize, (user, role): (u8, Role)) -> bool {
     world.policy(at).has_role(&key(user), role)
 }
 
+/// The first write of a sweep that was paused after it had planned for a lot.
+struct Paused {
+    at: usize,
+    lot: History,
+    change: Change,
+}
+
 pub fn live(seed: u64) -> World {
+    live_with(seed, |_| ())
+}
+
+/// It tells of each paused write that is sent whether it has landed.
+fn live_with(seed: u64, mut tell: impl FnMut(bool)) -> World {
     let (mut world, owner) = (World::new(seed), OWNERS[0]);
     let (mut in_app, mut in_lots) = (Held::new(), BTreeMap::<usize, Held>::new());
     let mut overtaken = Vec::<AppChange>::new();
+    let mut paused = Vec::<Paused>::new();
     for _ in 0..24 {
         let dice = &mut world.dice;
         let (user, count) = (*USERS[..2].choose(dice).unwrap(), dice.random_range(1..=4));
@@ -27,6 +40,9 @@ pub fn live(seed: u64) -> World {
                 world.record(owner, &asked).unwrap();
                 in_app.extend(all.iter().map(|one| (*one, gives)));
                 in_lots.values_mut().for_each(|held| held.retain(|(holder, _), _| *holder != user));
+                let lot = world.history(at);
+                let change = world.rights().missing(&lot, &key(owner), &asked).into_iter().next();
+                paused.extend(change.map(|change| Paused { at, lot, change }));
                 world.writes_left = writes;
                 for at in world.sweep(owner, &asked) {
                     in_lots.entry(at).or_default().extend(all.iter().map(|one| (*one, gives)));
@@ -58,6 +74,19 @@ pub fn live(seed: u64) -> World {
                     in_lots.entry(at).or_default().extend(ROLES.map(|role| ((user, role), false)));
                 }
             }
+            // A write arrives that was planned from the catalog and the lot as they were.
+            8 if writes != u32::MAX && !paused.is_empty() => {
+                let Paused { at, lot, change } = paused.remove(world.dice.random_range(0..paused.len()));
+                let gives = change.gives().is_some();
+                let has_landed = world.send_planned(at, owner, Action::change(change), Some(&lot)).is_some();
+                if has_landed && gives {
+                    in_lots
+                        .entry(at)
+                        .or_default()
+                        .retain(|one, held| *held || in_app.get(one) == Some(&false));
+                }
+                tell(has_landed);
+            }
             // An earlier sweep reaches a lot only now.
             8 if let Some(asked) = overtaken.choose(&mut world.dice) => {
                 let change =
@@ -81,7 +110,9 @@ pub fn live(seed: u64) -> World {
 
 #[test]
 fn no_sweep_gives_back_what_was_withdrawn_or_takes_what_was_given_again() {
-    (0..1000).for_each(|seed| drop(live(seed)));
+    let mut outcomes = BTreeSet::new();
+    (0..1000).for_each(|seed| drop(live_with(seed, |has_landed| _ = outcomes.insert(has_landed))));
+    assert_eq!(outcomes.len(), 2, "some paused writes land, and some are held back");
 }
 
 #[test]
