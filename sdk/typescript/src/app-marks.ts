@@ -56,7 +56,7 @@ async function isCatalog(sweeper: Sweeper, catalog: History): Promise<boolean> {
 }
 
 /** A refusal would say that the change itself is not in the log, so none is passed on. */
-function outcomeOf(error: unknown): Outcome {
+export function outcomeOf(error: unknown): Outcome {
   if (error instanceof WriteError) return error.written.outcome === "refused" ? NOT_ENTITLED : error.written;
   const code = error instanceof ReadError ? error.code : "stopped";
   if (code === "timeout" || code === "busy" || code === "unavailable")

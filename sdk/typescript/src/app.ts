@@ -10,6 +10,7 @@
 
 import { Handover } from "./app-handover.js";
 import { History } from "./app-history.js";
+import { outcomeOf } from "./app-marks.js";
 import { type Asked, makesGrantsFall, needsNewPlan, NOTHING_NEW, type Rights } from "./app-rights.js";
 import { inEach, mayBeOvertaken, NOT_ENTITLED, PLANS, savedIn, Sweeper, trimmedOf } from "./app-sweep.js";
 import type { Client } from "./client.js";
@@ -85,9 +86,11 @@ export class App {
     const { grants = "stand" } = options;
     if (!["stand", "fall"].includes(grants)) throw new TypeError('`grants` is "stand" or "fall"');
     const asked = { keys: keysOf(keys), grantsFall: grants === "fall" };
-    const [recorded, trimmed] = [await this.record(asked), await this.inEach(asked)];
-    if (recorded) savedIn(this.catalog, recorded);
-    if (trimmed) throw trimmed;
+    await this.sweep(async () => {
+      const [recorded, trimmed] = [await this.record(asked), await this.inEach(asked)];
+      if (recorded) savedIn(this.catalog, recorded);
+      return trimmed;
+    });
   }
 
   /**
@@ -97,10 +100,11 @@ export class App {
   async withdraw(keys: string | string[], options: { role?: Role | Role[] } = {}): Promise<void> {
     only(options, "role");
     const withdrawn = { keys: keysOf(keys), roles: inOrder([options.role ?? ROLES].flat()) };
-    const recorded = await this.record({ ...NOTHING_NEW, withdrawn });
-    if (recorded) savedIn(this.catalog, recorded);
-    const trimmed = await this.inEach({ ...NOTHING_NEW, withdrawn });
-    if (trimmed) throw trimmed;
+    await this.sweep(async () => {
+      const recorded = await this.record({ ...NOTHING_NEW, withdrawn });
+      if (recorded) savedIn(this.catalog, recorded);
+      return this.inEach({ ...NOTHING_NEW, withdrawn });
+    });
   }
 
   /**
@@ -110,10 +114,11 @@ export class App {
    */
   async sync(): Promise<void> {
     const asked = { ...NOTHING_NEW, isSync: true };
-    // The namespaces get the bans of those whose roles have fallen even if the catalog does not take them.
-    await this.record(asked);
-    const trimmed = await this.inEach(asked);
-    if (trimmed) throw trimmed;
+    await this.sweep(async () => {
+      // The namespaces get the bans of those whose roles have fallen even if the catalog does not take them.
+      await this.record(asked);
+      return this.inEach(asked);
+    });
   }
 
   /**
@@ -139,6 +144,17 @@ export class App {
   invite(guest: string, terms: Omit<Terms, "app">): Promise<string> {
     only(terms, "expires", "mayRead");
     return invite(this.as.key, this.catalog, guest, { ...terms, app: true });
+  }
+
+  /** Runs work that takes rights away, and throws the error that it returns. The outbox has the next run finish it. */
+  private async sweep(work: () => Promise<ReadError | undefined>): Promise<void> {
+    const call = work();
+    this.client.holdFor(
+      this.catalog,
+      call.then(() => ({ outcome: "saved" }), outcomeOf),
+    );
+    const trimmed = await call;
+    if (trimmed) throw trimmed;
   }
 
   private async trimmed(): Promise<number> {

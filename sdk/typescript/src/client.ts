@@ -417,8 +417,13 @@ export class Client {
     if (this.id(ns) === this.network || !mayNeedSweep(asked, as.key.public)) return writing;
     const change = structuredClone(asked);
     const call = writing.then((written) => sweepAfter(this, this.id(ns), change, as, written));
-    this.outbox?.holdFor(this.id(ns), call);
+    this.holdFor(this.id(ns), call);
     return call;
+  }
+
+  /** @internal Has the saved changes of `ns` stay in the outbox until this sweep has an outcome. */
+  holdFor(ns: string, sweep: Promise<Pick<Written, "outcome">>): void {
+    this.outbox?.holdFor(ns, sweep);
   }
 
   /** @internal As `change`, in one namespace even if that is a catalog. */

@@ -157,7 +157,7 @@ export class Outbox {
   }
 
   /** Has the saved changes of `ns` stay until this call has an outcome, so that a restart finishes its sweep. */
-  holdFor(ns: string, call: Promise<Outcome>): void {
+  holdFor(ns: string, call: Promise<Pick<Outcome, "outcome">>): void {
     const open = this.sweeps.get(ns) ?? new Set();
     const isKnown = call.then(
       ({ outcome }) => outcome !== "unknown",
