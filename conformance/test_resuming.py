@@ -6,6 +6,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from rig import ALICE, BINARY, BOB, OWNER, Client, Connect, Network, fate
 from test_app_rights import House
 
@@ -91,12 +93,13 @@ def test_a_namespace_that_was_closed_to_strangers_stays_so(network: Network, con
         assert fate(client.call("set", ns, settings={"public": False, "open": False})) == 4
     network.back_up(*spaces)
     recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
-    assert resume(client, chosen, open=False) == 3
-    assert fate(client.call("set", chosen, settings={"open": True})) == 4
+    assert resume(client, chosen, open=False) == 5
+    assert client.read(chosen, ALICE) == "frozen"
+    assert fate(client.call("set", chosen, settings={"open": True})) == 6
 
-    assert [resume(client, ns) for ns in spaces] == [6, 6]
+    assert [resume(client, ns) for ns in spaces] == [6, 7]
     assert [client.read(ns, ALICE) for ns in spaces] == ["not_reader"] * 2
-    assert [fate(client.write(ns, b"bid", ALICE)) for ns in (barred, chosen)] == ["not_yet: not_writer", 7]
+    assert [fate(client.write(ns, b"bid", ALICE)) for ns in (barred, chosen)] == ["not_yet: not_writer", 8]
 
 
 def test_a_lost_close_keeps_the_namespace_shut_until_its_owner_decides(
@@ -131,6 +134,8 @@ def test_a_reader_keeps_nothing_of_a_batch_that_a_recovery_has_cut(
     assert fate(client.call("batch", ns, data=[b"<1>", b"<2>", b"<rotten>"])) == 3
     client.call("open", ns)
     cursor = client.take(ns)["cursor"]
+    client.call("open", ns, to=4)
+    inside = client.take(ns)["cursor"]
     network.cli("ns", "trim", ns, "--below", "5")
     backup, config = network.home / "trimmed.kwb", str(network.home / "dev/node1/node.toml")
     # A backup has only the remains of the trimmed entries once the node has applied the trim.
@@ -145,9 +150,10 @@ def test_a_reader_keeps_nothing_of_a_batch_that_a_recovery_has_cut(
         time.sleep(0.1)
     recover(network, back_up_with_bad_bytes(network, b"<rotten>"))
     assert resume(client, ns) == 7
-    told = client.call("open", ns, resume=cursor) or client.take(ns)
-    assert (told["error"], told["kept"]) == ("diverged", 2)
-    assert client.read(ns, resume=told["cursor"]) == network.log(ns)[-3:]
+    for place, follow in (cursor, False), (inside, False), (inside, True):
+        told = client.call("open", ns, resume=place, follow=follow) or client.take(ns, count=1)
+        assert (told["error"], told["kept"]) == ("diverged", 2)
+        assert client.read(ns, resume=told["cursor"]) == network.log(ns)[-3:]
 
 
 def test_only_the_latest_recovery_key_takes_over_a_frozen_app(network: Network, connect: Connect) -> None:
@@ -194,7 +200,7 @@ def test_a_lost_recovery_key_counts_after_a_shut_resumption_and_a_second_recover
         return done.returncode == 0
 
     client = connect()
-    spaces = first, second, sold, renewed = [client.create(name) for name in ("a", "b", "c", "d")]
+    spaces = first, second, sold, renewed, passed = [client.create(name) for name in "abcde"]
     for name in "leaked", "fresh", "buyer":
         network.cli("key", "new", name)
     for ns in spaces:
@@ -202,19 +208,62 @@ def test_a_lost_recovery_key_counts_after_a_shut_resumption_and_a_second_recover
         client.write(ns, b"<rotten>")
     for ns in first, second:
         network.cli("ns", "set", ns, "--recovery", "fresh")
-    # The former owner's resumption cannot follow these changes, so only the bar stands for them.
-    for ns in sold, renewed:
+    # The former owner's resumption cannot follow these. It repeats a commitment, but not its removal.
+    for ns, key in (sold, "none"), (renewed, "none"), (passed, "fresh"):
         network.cli("ns", "rotate", ns, "buyer")
-        network.cli("ns", "set", ns, "--recovery", "fresh", "--key", "buyer")
+        network.cli("ns", "set", ns, "--recovery", key, "--key", "buyer")
     marker = client.create("marker")
     recover_past_a_bad_byte(network, client, marker)
-    assert [resume(client, ns, open=False) for ns in spaces] == [4, 4, 3, 3]
-    assert takes_over(first, "fresh")
+    assert [resume(client, ns, open=False) for ns in spaces] == [6, 6, 3, 3, 5]
+    assert client.call("resume", passed, open=False) == {}
+    assert [takes_over(ns, "fresh") for ns in (first, passed)] == [True] * 2
     network.cli("ns", "set", renewed, "--recovery", "buyer")
 
-    recover(network, network.back_up(first, second, sold, renewed, marker))
+    recover(network, network.back_up(*spaces, marker))
     assert [takes_over(ns, "leaked") for ns in (second, sold, renewed)] == [False] * 3
     assert [takes_over(second, "fresh"), takes_over(renewed, "buyer")] == [True] * 2
+
+
+def test_a_lost_recovery_key_lets_no_stranger_in_with_it(network: Network, connect: Connect) -> None:
+    client = connect()
+    spaces = undone, _ = [client.create(name) for name in ("undone", "lapsed")]
+    for ns in spaces:
+        client.write(ns, b"<rotten>")
+        network.cli("ns", "set", ns, "--public", "--recovery", BOB.public)
+    network.cli("ns", "set", undone, "--public=false")
+    recover_past_a_bad_byte(network, client, client.create("marker"))
+    for ns in spaces:
+        assert isinstance(resume(client, ns, open=False), int)
+        policy = network.cli("ns", "policy", ns)[0]
+        assert (policy["public"], policy["recovery"] is None) == (False, False)
+
+
+def test_a_lost_closing_time_stands_although_only_a_lost_bid_had_kept_the_lot_open(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    ns, closing = client.create(), int(time.time() * 1000) + 15_000
+    assert fate(client.call("set", ns, settings={"close_at": closing, "extend_ms": 60_000})) == 2
+    assert fate(client.write(ns, b"<rotten>")) == 3
+    time.sleep(max(0, closing / 1000 + 1 - time.time()))
+    assert fate(client.call("close_at", ns, time=closing + 3_600_000)) == 4
+    recover_past_a_bad_byte(network, client, client.create("marker"))
+    assert resume(client, ns) == 5
+    assert fate(client.write(ns, b"bid")) == 6
+
+
+@pytest.mark.xfail(strict=True, reason="open: lost-closing-time-is-not-saved-again")
+def test_a_lost_closing_time_stands_although_it_expected_a_number(
+    network: Network, any_client: Connect
+) -> None:
+    client = any_client(language="rust")
+    ns, closing = client.create(), int(time.time() * 1000) + 15_000
+    client.call("close_at", ns, time=closing)
+    client.write(ns, b"<rotten>")
+    network.cli("ns", "set", ns, "--close-at", "1h", "--expect-seq", "4")
+    recover_past_a_bad_byte(network, client, client.create("marker"))
+    time.sleep(max(0, closing / 1000 + 1 - time.time()))
+    assert client.call("resume", ns, open=True).get("outcome") == "saved"
 
 
 def test_a_lost_extension_stands_although_the_earlier_time_has_passed(

@@ -16,6 +16,8 @@ Both new kinds travel as the revocations do, as sealed writes in the roster. The
 
 The steps are a shut `Resume`, the trim, the settings that keep strangers out, a change of owners, the revocations, the deletion, and the open `Resume`. After a deletion that last step is refused as `deleted`. So the answer is the same on the first try, on a repeat, and where the recovery kept the deletion, and no caller hears `saved` of a namespace that is gone.
 
+A shut resumption repeats only the two settings that matter while it stays shut: an end of public reading, and a new recovery commitment.
+
 Creating a namespace again under `accept_era` takes the same steps. It used to send a bare open `Resume`, which passed over the bans of a namespace whose seed had only its creation.
 
 ## Choices

@@ -16,6 +16,18 @@ A member can stop just after it has stored a batch. In one history the others co
 
 The same record solves two other problems. If a lost change replaced the recovery commitment, it lists the commitments that may take over, and holds the owner-signed changes, which land before the `Resume` or the takeover. So does a lost closing time, if the namespace would be closed without it. If the copy ends inside an atomic batch, `Since` names the entry before that batch.
 
+## Whole changes
+
+A signed change can only be saved whole, so the one that names a recovery key may also make the namespace public or shorten its retention. The first design saved it regardless, which [leaked a log](bugs/shut-resume-makes-private-log-public.md) and [lost writes](bugs/takeover-revives-undone-settings.md).
+
+The record now also has the owners' last word on each lost field, and the lost changes that undo the others. The leader calls a field astray while the saved changes leave it otherwise, and a thaw lands only where none is (`lead/replay.rs`). So an undoing that is missing or refused costs the change that it would undo, and never the log's privacy. A setting that lets strangers in is saved only for a takeover, as the last word and under its own stamp. A shorter retention needs its own stamp too.
+
+| Option | Verdict |
+|---|---|
+| Save no change that sets another field | The latest recovery key could not take over after a plain `ns set --recovery KEY --max-age 30d` |
+| Have the plan add the undoings, with no check by the leader | An undoing that expected a number, or follows a change of owners, would be left out in silence |
+| Count only the needed field of such an entry | Every client and auditor would have to fold it otherwise, by a `Resume` that comes later |
+
 ## Options
 
 | Option | Verdict |
@@ -39,7 +51,6 @@ The network model has the rule as `ResumeNamesFirst`. In 1,500 random restores, 
 - The former owners' `Resume` cannot follow a change of owners, so it stops the tail there. The change is repeated, and the writes after it are only archived.
 - A tail ends at 4 MiB, and the roster has none.
 - A takeover cannot have a lost commitment saved again if that change expected a number, or if the copy ends inside a batch. The former key is barred all the same, and the owners' `resume` repeats the change.
-- The former owners' shut `Resume` leaves out a commitment that follows a lost change of owners. No recovery key can then take over until a plain `resume` repeats both.
-- A lost closing time cannot be saved again if its change expected a number or waited for lost data, or if only lost data had kept the namespace open until its stamp. `resume` names it, and the owners can only close the namespace.
+- Nor can it if that would leave a field astray, as when the change also set a retention that has lapsed since.
+- A lost closing time cannot be saved again if its change expected a number or waited for lost data. `resume` names it, and the owners can only close the namespace.
 - A page can end between the tail and its `Resume`. Until the next page, the reader's cursor then gives those entries to the earlier era. Its root still guards it.
-- A reader whose cursor lies inside the surviving start of a cut batch has a root that holds, and goes on.

@@ -7,4 +7,4 @@ A model that tested the fix of [a revived recovery key](resume-revives-replaced-
 
 The change cannot be saved later, since its deadline has passed by the stamp of the `Resume`. So the leader now saves it before whichever write resumes the namespace. The test is `test_a_lost_recovery_key_counts_after_a_shut_resumption_and_a_second_recovery`.
 
-Such a namespace needs a client of 0.7.0 to resume it. A lost change of owners before the commitment still [stops this](../withheld-entries.md#what-is-left).
+Such a namespace needs a client of 0.7.0 to resume it. After a lost change of owners, [the client repeats the commitment](former-owners-resume-bars-recovery-key.md).

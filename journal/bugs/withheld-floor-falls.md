@@ -17,4 +17,4 @@ While a recovered namespace awaits its owners, its retention drops nothing, and 
 
 The test is `a_limit_on_bytes_tells_no_reader_of_a_floor_that_falls_as_the_namespace_opens`, which fails without the rule.
 
-With an age, a new leader can still name the lower, agreed floor once. A read from there waits, and is then told the higher one. No aged entry is served.
+The floor that an age withheld could [fall too](frozen-reader-skips-kept-entries.md), so no reader is told of it now.

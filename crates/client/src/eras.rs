@@ -15,7 +15,8 @@ impl Client {
     }
 
     /// As its owner, lets a recovered namespace go on from the entries that it has, though later ones may be lost
-    /// and their numbers given again. Unless it is `open`, it admits only its owners until it is resumed again.
+    /// and their numbers given again. Unless it is `open`, it admits only its owners until it is resumed again, and
+    /// of what was lost this repeats only a recovery commitment and an end of public reading.
     /// Before it opens, this repeats what a recovery found and had to leave out: the trim for its floor, its settings, a
     /// change of owners, revocations and a deletion. It ends as `frozen` if this key is no owner after that change, and
     /// as `deleted` after a deletion. After a lost close, or a change that no backup proves, it leaves the namespace
@@ -95,8 +96,11 @@ impl Client {
             unreachable!("the policy was asked for")
         };
         let resumption @ Resumption { era, .. } = Resumption::new(&policy, open);
-        let opens = open && !resumption.is_done();
-        let lost = if opens { self.lost_writes(era, &policy.entries).await? } else { Vec::new() };
+        let lost = if resumption.heeds_losses() {
+            self.lost_writes(era, &policy.entries).await?
+        } else {
+            Vec::new()
+        };
         match (resumption.steps(&lost), resumption.undecided(&lost)) {
             (steps, lost) if steps.is_empty() && !lost.is_empty() => Err(ReadError::Undecided { era, lost }),
             (steps, _) => Ok((era, steps)),

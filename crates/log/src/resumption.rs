@@ -45,7 +45,12 @@ impl<'a> Resumption<'a> {
         write
     }
 
-    /// Whether the namespace is already as asked.
+    /// Whether the steps can depend on what was lost.
+    pub fn heeds_losses(&self) -> bool {
+        self.era > 0 && !(self.open && self.is_done())
+    }
+
+    /// Whether the namespace is already as open or shut as asked.
     pub fn is_done(&self) -> bool {
         let open_in = |entry: &Entry| match entry.write.body.action.changes() {
             [Change::Resume { era, open }] if *era == self.era => Some(*open),
@@ -61,10 +66,10 @@ impl<'a> Resumption<'a> {
     /// it is where the recovery kept the deletion. While something is [undecided](Self::undecided), it is left out.
     pub fn steps(&self, lost: &[Write]) -> Vec<Change> {
         let Self { entries, era, open, .. } = *self;
-        if self.is_done() {
-            return Vec::new();
+        let mut steps = self.guards(lost);
+        if self.is_done() && steps.is_empty() {
+            return steps;
         }
-        let mut steps = Vec::new();
         if self.may_open() {
             steps.extend(self.trim(lost));
             let (closing, others): (Vec<_>, Vec<_>) =
@@ -98,8 +103,19 @@ impl<'a> Resumption<'a> {
         self.closes(lost).into_iter().chain(doubted.map(|(_, change)| change)).collect()
     }
 
+    fn is_deleted(&self) -> bool {
+        self.has(|_, change| *change == Change::Delete)
+    }
+
     fn may_open(&self) -> bool {
-        self.open && !self.has(|_, change| *change == Change::Delete)
+        self.open && !self.is_deleted()
+    }
+
+    /// The lost settings that matter even while it stays shut: who reads, and who can take it over.
+    fn guards(&self, lost: &[Write]) -> Vec<Change> {
+        let settings = if self.open || self.is_deleted() { Vec::new() } else { self.settings(lost) };
+        let guards = |one: &Setting| matches!(one, Setting::Public(false) | Setting::Recovery(Some(_)));
+        settings.into_iter().filter(guards).map(|setting| Change::set([setting])).collect()
     }
 
     fn deletes(&self, lost: &[Write]) -> bool {

@@ -20,7 +20,7 @@ use crate::search::Search;
 use crate::window::Window;
 use jumps::Pace;
 use keelway_format::wire::Tag;
-use keelway_format::{Certified, Era, Frontier, Head, Page, Seq, limits};
+use keelway_format::{Certified, Entry, Era, Frontier, Head, Page, Seq, limits};
 use keelway_log::Eras;
 use keelway_marks::rule;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
@@ -388,6 +388,7 @@ impl Reader {
             }
             let left = tree_after(&page, &entries, position);
             self.check_history(&page, &left)?;
+            self.check_not_cut(entries.iter().find(|entry| entry.seq > position))?;
             // The page before ran on to the end of a batch. An export takes each entry once.
             let page = if self.read.follow || left == page.left { page } else { rest_of(&page, left).into() };
             entries.retain(|entry| position < entry.seq && entry.seq <= self.last());
@@ -416,6 +417,20 @@ impl Reader {
             }
             (None, Start::After(Cursor { root: Some(root), .. })) if root != theirs.root() => {
                 Err(ReadError::Diverged { at: theirs.size(), recovery: None })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A root also holds inside the surviving start of a batch that was cut. Only the `next` entry says to undo that.
+    fn check_not_cut(&self, next: Option<&Entry>) -> Result<(), ReadError> {
+        match self.earlier_cursor().zip(next) {
+            Some(((cursor, at), Entry { write, .. }))
+                if write.resumed_era() > Some(cursor.era)
+                    && write.body.expect_seq.is_some()
+                    && write.body.kept().is_some_and(|kept| kept < cursor.seq) =>
+            {
+                Err(ReadError::Diverged { at, recovery: None })
             }
             _ => Ok(()),
         }

@@ -29,7 +29,7 @@ pub use plan::{
 };
 pub use seed::{Piece, SeedPart};
 pub use unapplied::{Committed, Unapplied, UnfiledHeads};
-pub use withheld::Withheld;
+pub use withheld::{LastWords, Withheld};
 
 use keelway_format::Hash;
 use sha2::{Digest, Sha256};

@@ -5,7 +5,8 @@
 //! resumes the namespace, which [says](keelway_format::Body::kept) that its era begins with them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Era, Hash, NsId, Run, Seq};
+use keelway_format::{Era, Hash, NsId, Run, Seq, Setting, Time};
+use std::collections::BTreeMap;
 
 /// The most that one namespace's runs may weigh. They share a batch with other writes, and that must fit a message.
 const BYTES: usize = 4 << 20;
@@ -22,11 +23,40 @@ pub struct Withheld {
     pub kept: Seq,
     /// The entries after `size` that may have been saved.
     pub tail: Vec<Run>,
-    /// The lost changes that lead to the latest recovery commitment or closing time. They are saved again just before the
-    /// write that resumes the namespace, since no later entry can have their stamps.
+    /// The lost changes that lead to the latest recovery commitment or closing time, and those that may undo what else
+    /// they set. They are saved again just before the write that resumes the namespace, since no later entry can have
+    /// their stamps.
     pub handovers: Vec<Run>,
+    /// How the owners last left each field that a lost change sets.
+    pub last_words: LastWords,
     /// The only commitments under which a takeover counts, if the log's own has been replaced.
     pub heirs: Option<Vec<Hash>>,
+}
+
+/// The last committed setting of each field with its stamp, and the last that may have followed it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LastWords(Vec<(Option<Time>, Setting)>);
+
+impl LastWords {
+    /// Of words with equal stamps, or with none, the one that comes last counts.
+    pub fn of(words: impl IntoIterator<Item = (Option<Time>, Setting)>) -> Self {
+        let mut all = Vec::from_iter(words);
+        all.sort_by_key(|(stamp, _)| *stamp);
+        let by_field = all.into_iter().map(|word| ((word.1.name(), word.0.is_some()), word));
+        Self(BTreeMap::from_iter(by_field).into_values().collect())
+    }
+
+    /// What two plans know together.
+    #[must_use]
+    pub fn and(&self, later: Self) -> Self {
+        Self::of(self.0.iter().cloned().chain(later.0))
+    }
+
+    /// Whether the owners may have given its field another value since `stamp`.
+    pub fn overrule(&self, setting: &Setting, stamp: Time) -> bool {
+        let is_later = |time: &Option<Time>| time.is_none_or(|time| time >= stamp);
+        self.0.iter().any(|(time, last)| last.is_like(setting) && last != setting && is_later(time))
+    }
 }
 
 impl Withheld {

@@ -256,7 +256,8 @@ export class Client {
 
   /**
    * As its owners, lets a recovered namespace go on, though its last entries may be lost. Unless it is `open`,
-   * it admits only its owners. It writes nothing, and gives `undefined`, if the namespace is already as asked.
+   * it admits only its owners, and of what was lost this repeats only a recovery commitment and an end of public
+   * reading. It writes nothing, and gives `undefined`, if the namespace is already as asked.
    * Before it opens, this repeats what a recovery found and had to leave out: the trim for its floor, its settings, a
    * change of owners, revocations and a deletion. After a deletion it is refused as `deleted`. After a lost close, or
    * a change that no backup proves, it leaves the namespace shut and throws a `ReadError` that is `frozen`.

@@ -13,12 +13,14 @@ import { toHex } from "./format/hash.js";
 import type { Entry, OpenPage } from "./format/page.js";
 import { LIMITS, type Query } from "./format/types.js";
 import {
+  cutAfter,
   goesOnAfter,
   type Lineage,
   lineageAfter,
   ORIGINAL,
   printLineage,
   sharedEntries,
+  resumedEra,
   upTo,
 } from "./lineage.js";
 import { Newest } from "./newest.js";
@@ -397,6 +399,9 @@ export class Feed {
         if (this.isFromEarlierEra) return void this.weigh();
         throw new ReadError(this.hasHandedOn ? "broken_promise" : "diverged", this.ns, { at: seq });
       }
+      // A root also holds inside the surviving start of a batch that was cut.
+      const next = this.isFromEarlierEra ? page.entries[seq + 1 - page.first] : undefined;
+      if (next && resumedEra(next) > this.place.era! && cutAfter(next) < seq) return void this.weigh();
       const last = Math.max(seq, Math.min(page.end.size, this.sought ?? this.to));
       if (!known && this.isFromEarlierEra) {
         // Its entries are in the recovered log, whose policy can now speak for them.

@@ -47,12 +47,15 @@ export function thawsIn(entries: Entry[]): Entry[] {
 }
 
 /**
- * The entry after which a reader goes on that keeps those up to `kept`. A `resume` that also expects its number says
- * that the entries between are the trimmed start of an atomic batch whose end was lost.
+ * The last entry before an atomic batch whose end was lost, if this `resume` follows the trimmed start of one. It says
+ * so by also expecting its number.
  */
+export const cutAfter = ({ write: { order, expectSeq } }: Entry): number =>
+  order.kind === "since" && expectSeq !== null ? order.seq : Infinity;
+
+/** The entry after which a reader goes on that keeps those up to `kept`. It passes over a batch that was cut. */
 export function goesOnAfter(entries: Entry[], kept: number): number {
-  const isCut = ({ write: { order, expectSeq } }: Entry) =>
-    order.kind === "since" && order.seq === kept && expectSeq !== null;
+  const isCut = (entry: Entry) => cutAfter(entry) === kept;
   return Math.max(kept, (thawsIn(entries).find(isCut)?.seq ?? 0) - 1);
 }
 

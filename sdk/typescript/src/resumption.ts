@@ -40,10 +40,11 @@ export async function resumption(
   readLost: () => Promise<Write[]>,
 ): Promise<Change[]> {
   const [{ era, entries }, last] = [policy, resumesOf(policy).at(-1)];
-  if (era === 0 || (last?.era === era && last.open === open)) return [];
-  const mayOpen = open && !entries.some(({ kind }) => kind === "delete");
-  const losses = mayOpen ? new Losses(policy, await readLost()) : undefined;
-  const [steps, undecided] = [losses?.repeats() ?? [], losses?.undecided() ?? []];
+  const isDone = last?.era === era && last.open === open;
+  if (era === 0 || (isDone && open)) return [];
+  const losses = new Losses(policy, entries.some(({ kind }) => kind === "delete") ? [] : await readLost());
+  const [steps, undecided] = open ? [losses.repeats(), losses.undecided()] : [losses.guards(), []];
+  if (isDone && steps.length === 0) return [];
   if (steps.length + undecided.length > 0 && last?.era !== era)
     steps.unshift({ kind: "resume", era, open: false });
   if (undecided.length === 0) return [...steps, { kind: "resume", era, open }];
@@ -103,6 +104,15 @@ class Losses {
       ...(isDue ? [only(closing)] : []),
       ...repeats(this.lost, entries),
       ...(this.deletes() ? [{ kind: "delete" } as const] : []),
+    ];
+  }
+
+  /** The lost settings that matter even while it stays shut: who reads, and who can take it over. */
+  guards(): Change[] {
+    const { public: isPublic, recovery } = this.settings();
+    return [
+      ...(isPublic === false ? [changeFor({ public: false })] : []),
+      ...(recovery ? [changeFor({ recovery })] : []),
     ];
   }
 

@@ -199,9 +199,7 @@ impl Lead {
             draft.bar_to_data =
                 bar_to_data.filter(|_| !is_roster || host.upkeep.is_down_to_the_last(&host.tuning));
             let is_agreed = !queue.queries.is_empty() && !host.upkeep.retention.is_inherited(ns);
-            let floor = is_agreed.then(|| {
-                replica.floor(ns, host).max(self.polls.paused.floor(ns, host.spaces.policy(ns), era))
-            });
+            let floor = is_agreed.then(|| replica.floor(ns, host));
             let aged = floor.and_then(|_| self.aged(ns, replica, host)).unwrap_or_default();
             let has_turn = ready && !Recheck::defers(&queue, host.spaces.policy(ns), stamp, now);
             if let Some(tip) = host.spaces.tip(ns).filter(|_| has_turn) {
@@ -460,6 +458,7 @@ impl Lead {
                 }
                 permit => {
                     let bar = withheld.and_then(|one| thaw::bar_to_query(one, question.query, &tip.log));
+                    let bar = bar.or_else(|| self.polls.paused.bar_to(question.query, &tip.log, era));
                     (question.query.plain(), permit.and(bar.map_or(Ok(()), Err)))
                 }
             };

@@ -19,6 +19,7 @@ mod queue;
 mod read_starts;
 mod readings;
 mod recheck;
+mod replay;
 mod sites;
 pub(crate) mod steadiness;
 mod steer;

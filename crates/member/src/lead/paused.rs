@@ -1,15 +1,16 @@
 //! Keeps a retention from dropping anything while a recovered namespace awaits its owners.
 //!
 //! One of the lost entries may have lifted the retention. So the floor stays out of the log, and the leader only
-//! withholds aged entries from readers. They come back if the owners lift the retention before they open.
+//! withholds aged entries from readers. They come back if the owners lift the retention before they open, so a reader is
+//! told to wait for the owners, and never to pass over them.
 //!
 //! A limit on bytes withholds nothing. Only this leader knows what it has withheld, and while no read gets an aged entry
 //! from any leader, the next one would serve those beyond the limit again.
 
 use crate::host::Host;
 use crate::replica::Replica;
-use keelway_format::{Era, NsId, Retention, Seq, Time};
-use keelway_log::Policy;
+use keelway_format::{Decline, Era, NotYet, NsId, Retention, Seq, Time, wire::Query};
+use keelway_log::Log;
 use keelway_marks::{mark, rule};
 use std::collections::BTreeMap;
 
@@ -50,11 +51,11 @@ impl Paused {
         Some(is_paused)
     }
 
-    /// The lowest number that is not withheld.
-    pub fn floor(&self, ns: NsId, policy: Option<&Policy>, era: Era) -> Seq {
-        let is_in_force = |(_, retention): &&(Seq, Retention)| {
-            policy.is_some_and(|policy| policy.awaits_owners(era) && policy.retention() == *retention)
-        };
-        self.floors.get(&ns).filter(is_in_force).map_or(1, |(floor, _)| *floor)
+    /// Turns away a range that begins with a withheld entry.
+    pub fn bar_to(&self, query: Query, log: &Log, era: Era) -> Option<Decline> {
+        let Query::Read { from, limit: 1.. } = query.plain() else { return None };
+        let (&(floor, retention), policy) = self.floors.get(&log.ns()).zip(log.policy())?;
+        (from.max(1) < floor && policy.awaits_owners(era) && policy.retention() == retention)
+            .then_some(Decline::NotYet(NotYet::Frozen { era }))
     }
 }

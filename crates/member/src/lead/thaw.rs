@@ -3,17 +3,21 @@
 //! The withheld entries and the write that resumes the namespace go into one batch, so neither lands without the other.
 //! They keep their stamps, so each run has a section of its own.
 
+use super::replay::{Replay, Step};
 use crate::spaces::Tip;
-use keelway_format::{Change, Decline, Hashed, IdKey, NotYet, Run, Seen, Time, Write, wire::Query};
+use keelway_format::{
+    Change, Decline, DecreeProof, Hashed, IdKey, NotYet, Run, Seen, Time, Write, wire::Query,
+};
 use keelway_log::{Decision, Known, Log};
 use keelway_marks::rule;
-use keelway_recover::Withheld;
+use keelway_recover::{LastWords, Withheld};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A resumption or a takeover that may land, with the writes that may go before it.
 pub(super) struct Thaw {
     /// Each has its stamp, and says whether it is of the tail.
     writes: Vec<(Time, Hashed, bool)>,
+    last_words: LastWords,
 }
 
 fn is_frozen(withheld: &Withheld, log: &Log) -> bool {
@@ -24,8 +28,15 @@ fn takes_over(write: &Write) -> bool {
     matches!(write.body.action.changes(), [Change::Recover(_)])
 }
 
-fn only_moves_closing(write: &Write) -> bool {
-    write.body.action.changes().iter().any(|one| one.sets_closing() && one.recovery().is_none())
+fn sets_closing(write: &Write) -> bool {
+    write.body.action.changes().iter().any(Change::sets_closing)
+}
+
+/// The time for a committed change that had `stamp`. If it moved the closing, the namespace was still open then, though
+/// the data that had kept it open may be lost.
+fn while_open(write: &Write, stamp: Time, log: &Log) -> Time {
+    let closing = log.policy().and_then(|policy| policy.closing_time()).filter(|_| sets_closing(write));
+    closing.map_or(stamp, |closing| stamp.min(Time(closing.0.saturating_sub(1))))
 }
 
 /// Whether a lost change of the closing goes before `thaw`: the namespace would be closed without it, and stays shut. In
@@ -101,7 +112,8 @@ impl Thaw {
                 runs.iter().flat_map(|run| writes(run).into_iter().map(move |one| (run.time, one, is_tail))),
             )
         };
-        Some(Self { writes: [of(&withheld.tail, true), of(&withheld.handovers, false)].concat() })
+        let writes = [of(&withheld.tail, true), of(&withheld.handovers, false)].concat();
+        Some(Self { writes, last_words: withheld.last_words.clone() })
     }
 
     /// Those whose IDs must be looked up.
@@ -109,8 +121,9 @@ impl Thaw {
         self.writes.iter().map(|(_, write, _)| write)
     }
 
-    /// The most of its writes that the namespace accepts, and after which it accepts `thaw` at `now`. So the former
-    /// owners' resumption stops short of a change of owners. None if `thaw` cannot land at all.
+    /// The most of its writes that the namespace accepts, that leave no field [astray](Replay), and after which it
+    /// accepts `thaw` at `now`. So the former owners' resumption stops short of a change of owners. None if `thaw`
+    /// cannot land at all.
     pub fn before(&self, thaw: &Hashed, tip: &Tip, now: Time) -> Option<Vec<(Time, &Hashed)>> {
         let (mut log, mut ids) = (tip.log.clone(), BTreeMap::<IdKey, Seen>::new());
         let known = |ids: &BTreeMap<IdKey, Seen>, write: &Hashed| {
@@ -118,34 +131,41 @@ impl Thaw {
             let is_here = write.after.is_some_and(|key| ids.contains_key(&key));
             Known { own: ids.get(&write.id_key()).copied().or(own), predecessor: predecessor || is_here }
         };
-        let lands = |log: &Log, ids: &_| log.judge(thaw, now, known(ids, thaw)) == Decision::Accept;
+        let lands = |log: &Log, ids: &_, replay: &Replay| {
+            replay.may_end() && log.judge(thaw, now, known(ids, thaw)) == Decision::Accept
+        };
         let (mut taken, mut most, mut last, mut has_gap) = (Vec::new(), None, tip.applied_time, false);
         let awaited = BTreeSet::from_iter(self.writes().filter_map(|write| write.after));
-        for (time, write, is_tail) in &self.writes {
+        let writes = self.writes().map(|write| &write.write);
+        let mut replay = Replay::new(&self.last_words, tip.log.policy()?, takes_over(thaw), writes);
+        for (at, &(stamp, ref write, is_tail)) in self.writes.iter().enumerate() {
             // An entry with a later stamp may have overruled a lost change. A takeover overrules both.
-            let is_latest = *time >= tip.applied_time;
-            let is_due = if only_moves_closing(write) && !awaited.contains(&write.id_key()) {
-                is_latest && needs_closing(thaw, &log, now)
-            } else {
+            let is_latest = stamp >= tip.applied_time;
+            let is_due = if DecreeProof::is_rotation(write) || awaited.contains(&write.id_key()) {
                 is_latest || takes_over(thaw)
+            } else {
+                is_latest && sets_closing(write) && needs_closing(thaw, &log, now)
             };
-            if !(*is_tail || is_due) {
+            let due_at = if is_tail { stamp } else { while_open(write, stamp, &log) };
+            let time = last.max(due_at).min(now);
+            let step = Step { at, write, stamp, is_late: time > stamp, is_tail };
+            if !(is_tail || ((is_due || replay.is_mended_by(write)) && replay.allows(&step))) {
                 continue;
             }
-            let time = last.max(*time).min(now);
             let is_accepted = log.judge_numbered(write, time, known(&ids, write)) == Decision::Accept;
-            has_gap |= *is_tail && (!is_accepted || tip.may_be_a_repeat(write));
-            if !is_accepted || tip.may_be_a_repeat(write) || (*is_tail && has_gap) {
+            has_gap |= is_tail && (!is_accepted || tip.may_be_a_repeat(write));
+            if !is_accepted || tip.may_be_a_repeat(write) || (is_tail && has_gap) {
                 continue;
             }
-            if !write.body.action.changes().is_empty() && lands(&log, &ids) {
+            if !write.body.action.changes().is_empty() && lands(&log, &ids, &replay) {
                 most = Some(taken.len());
             }
             ids.extend(write.rows_at(log.append(write, time, |_, _| ())));
+            replay.take(&step);
             taken.push((time, write));
             last = time;
         }
-        taken.truncate(if lands(&log, &ids) { taken.len() } else { most? });
+        taken.truncate(if lands(&log, &ids, &replay) { taken.len() } else { most? });
         Some(taken)
     }
 }

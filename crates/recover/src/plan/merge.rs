@@ -373,8 +373,7 @@ impl<R: Read + Seek> Backups<R> {
                     let settled = |at| settled.get(&(at, directory.owner(ns).committee)).copied();
                     let last_kept = chosen.as_ref().map_or(1, |best| best.kept);
                     tails.lift_bars(|one| seeded.lifts_bar_in(one));
-                    let withheld =
-                        tails.choose((seed, decree.era), &whole, settled, (lost.handovers(), last_kept));
+                    let withheld = tails.choose((seed, decree.era), &whole, settled, (&lost, last_kept));
                     if withholds && !withheld.is_empty() {
                         mark("recover.entries_are_withheld");
                         let numbers = seed.size + 1..seed.size + 1 + withheld.tail_entries();

@@ -3,7 +3,7 @@
 
 use crate::backup::Claim;
 use crate::backup::read::Data;
-use crate::withheld::Withheld;
+use crate::withheld::{LastWords, Withheld};
 use keelway_format::{
     Action, Change, DecreeProof, Entry, Era, Hash, Hashed, LostRevocation, Run, Setting, Time, Write,
     check_writes,
@@ -35,6 +35,10 @@ fn keeps_strangers_out(setting: &Setting) -> bool {
     matches!(setting, Setting::Public(false) | Setting::Open(false))
 }
 
+fn settings(write: &Write) -> impl Iterator<Item = Setting> {
+    words(write).filter(|word| !matches!(word, Setting::Recovery(_)))
+}
+
 fn is_deletion(write: &Write) -> bool {
     write.body.action.changes() == [Change::Delete]
 }
@@ -58,8 +62,10 @@ pub(super) struct Lost {
     pub unjudged: Vec<Write>,
     /// A close, and the settings that are the last words on their fields, each with its stamp if that is known.
     pub words: Vec<(Time, Change)>,
-    /// The committed changes that lead to a lost last word on the recovery commitment, or on the seed's closing time.
+    /// The committed changes that lead to a lost last word on the recovery commitment, or on the seed's closing time,
+    /// and those that may undo what else is saved again.
     handovers: Vec<Entry>,
+    pub last_words: LastWords,
 }
 
 impl Revocations {
@@ -165,8 +171,17 @@ impl Revocations {
         let lacks_heirs = lost.words.iter().any(|(_, change)| change.recovery().is_some());
         let lacks_closing = lost.words.iter().any(|(_, change)| change.sets_closing())
             && seed.iter().any(|entry| sets_closing(&entry.write));
-        saved.retain(|Entry { write, .. }| {
+        let stamp = |write: &Write| stamps.get(&write.hash()).map(|entry| entry.time);
+        lost.last_words = as_last_left(seed, lost.unjudged.iter().chain(&lost.proved), stamp);
+        let is_needed = |write: &Write| {
             (lacks_heirs && DecreeProof::is_rotation(write)) || (lacks_closing && sets_closing(write))
+        };
+        let mut replayed = Vec::from_iter(self.doubted.iter().flat_map(settings));
+        replayed.retain(|setting| *setting == Setting::Public(true));
+        let undoings = undoings(&saved, replayed, is_needed);
+        // A commitment that is not needed is older than the seed's, and must not bar it.
+        saved.retain(|Entry { write, .. }| {
+            is_needed(write) || (undoings.contains(&write) && !DecreeProof::is_rotation(write))
         });
         lost.handovers = handovers(&saved, self.committed());
         let needs_decision = |write: &&Write| {
@@ -205,6 +220,40 @@ fn last_words(seed: &[Entry], saved: &[&Entry], doubted: &[&Write]) -> Vec<(Time
     let close = saved.iter().find(|entry| entry.write.body.action.changes() == [Change::Close]);
     let close = close.map(|entry| (entry.time, Change::Close));
     lost.map(|(time, setting, _)| (time, Change::set([setting]))).chain(close).collect()
+}
+
+/// The last words on the fields that the `lost` writes set. Only a committed write has a `stamp`.
+fn as_last_left<'a>(
+    seed: &[Entry],
+    lost: impl Iterator<Item = &'a Write>,
+    stamp: impl Fn(&Write) -> Option<Time>,
+) -> LastWords {
+    let stamped = |write, stamp: Option<Time>| Vec::from_iter(settings(write).map(|one| (stamp, one)));
+    let lost = Vec::from_iter(lost.flat_map(|write| stamped(write, stamp(write))));
+    let fields = BTreeSet::from_iter(lost.iter().map(|(_, setting)| setting.name()));
+    let kept = seed.iter().flat_map(|entry| settings(&entry.write).map(|one| (Some(entry.time), one)));
+    LastWords::of(kept.filter(|(_, setting)| fields.contains(setting.name())).chain(lost))
+}
+
+/// The last of the `saved` changes of each field that is `replayed`, or that a needed change or another of these sets.
+fn undoings<'a>(
+    saved: &[&'a Entry],
+    replayed: Vec<Setting>,
+    is_needed: impl Fn(&Write) -> bool,
+) -> Vec<&'a Write> {
+    let writes = || saved.iter().map(|entry| &entry.write);
+    let last =
+        BTreeMap::from_iter(writes().flat_map(|write| settings(write).map(move |one| (one.name(), write))));
+    let (mut fields, mut undoings) = (BTreeSet::from_iter(replayed.iter().map(Setting::name)), Vec::new());
+    for write in writes() {
+        let undoes = |one: Setting| fields.contains(one.name()) && last[one.name()] == write;
+        let is_undoing = settings(write).any(undoes);
+        undoings.extend(is_undoing.then_some(write));
+        if is_undoing || is_needed(write) {
+            fields.extend(settings(write).map(|one| one.name()));
+        }
+    }
+    undoings
 }
 
 /// The `saved` changes, with the changes that they wait for.

@@ -4,6 +4,7 @@
 use super::Backups;
 use crate::backup::read::{Copy, Data};
 use crate::backup::{Claim, Note};
+use crate::plan::revocations::Lost;
 use crate::withheld::Withheld;
 use keelway_format::{
     Action, Change, Directory, Entry, Era, Hash, Hashed, NsId, Prefix, Run, Seq, Time, Write, check_writes,
@@ -87,13 +88,13 @@ impl Tails {
     }
 
     /// What to withhold from `seed` in `era`. `copies` are those that it holds all of. `settled` gives the time before
-    /// which a backup lacks nothing of the namespace's committee. `handovers` and `kept` are as in [`Withheld`].
+    /// which a backup lacks nothing of the namespace's committee. `kept` is as in [`Withheld`].
     pub fn choose(
         &self,
         (seed, era): (&Claim, Era),
         copies: &[(usize, &Copy)],
         settled: impl Fn(usize) -> Option<Time>,
-        (handovers, kept): (Vec<Run>, Seq),
+        (lost, kept): (&Lost, Seq),
     ) -> Withheld {
         let (ns, size) = (seed.ns, seed.size);
         let last_in = |at: usize| {
@@ -119,9 +120,9 @@ impl Tails {
         let earlier =
             noted.iter().map(|(_, one)| *one).filter(|one| one.size == size).max_by_key(|one| one.era);
         let kept = earlier.map_or(kept, |one| one.kept.clamp(1, kept));
-        let handovers = match earlier {
-            Some(one) if handovers.is_empty() => one.handovers.clone(),
-            _ => handovers,
+        let handovers = match (earlier, lost.handovers()) {
+            (Some(one), handovers) if handovers.is_empty() => one.handovers.clone(),
+            (_, handovers) => handovers,
         };
         let is_sound = |run: &Run| sound(run, ns).len() as u32 == run.count;
         let handovers = Vec::from_iter(handovers.into_iter().filter(is_sound));
@@ -133,6 +134,8 @@ impl Tails {
         // Nothing may come between a batch that was cut and the entry that says so.
         if kept == size {
             withheld.handovers = handovers;
+            withheld.last_words =
+                earlier.iter().fold(lost.last_words.clone(), |words, one| one.last_words.and(words));
             withheld.tail = if rule("recover.tails_are_withheld") { tail } else { Vec::new() };
             withheld.shorten();
         }

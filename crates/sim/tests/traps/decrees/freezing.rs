@@ -111,23 +111,38 @@ fn a_follow_waits_while_the_namespace_is_shut() {
     });
 }
 
+const WAITS: &str = "a reader gets no aged entry, and passes over none";
+
+fn owners_read(app: &App) -> Read {
+    Read { timeout: Some(ms(20_000)), ..Read::new(app.ns).key(&app.owner) }
+}
+
+fn is_told_to_wait(stage: &mut Stage) -> Result<bool, Failure> {
+    let read = owners_read(&stage.app).start(Start::Earliest);
+    Ok(stage.read(G, read)? == Err(ReadError::Frozen { era: 1 }))
+}
+
 #[test]
 fn a_retention_whose_end_may_be_lost_withholds_entries_and_drops_none_until_the_namespace_is_open() {
-    needs("core.frozen_namespaces_keep_their_entries", WRONG_LOG, || {
+    needs("core.frozen_namespaces_keep_their_entries", WAITS, || {
         let retention = Retention { max_age_ms: Some(60_000), max_bytes: None };
         let mut stage = recovered(|stage| stage.change(Change::SetRetention(retention)).map(drop))?;
         let (app, user) = (stage.app.clone(), stage.via(G));
         stage.run_for(ms(90_000))?;
-        expect(stage.floor(user, &app)? > 3, "the aged bid is withheld")?;
+        expect(is_told_to_wait(&mut stage)?, WAITS)?;
         stage.resume(user, &app, 1, false)?;
         for text in ["older", "newer"] {
             stage.run_for(ms(20_000))?;
             stage.save(user, app.ns, &app.owner, Action::data(text))?;
         }
         stage.run_for(ms(50_000))?;
-        stage.expect_log(G, &app, &["newer"])?;
+        expect(is_told_to_wait(&mut stage)?, WAITS)?;
+        let last = stage.save(user, app.ns, &app.owner, Action::data("newest"))?;
+        let read = owners_read(&app);
+        expect(stage.read(G, read.clone().from(last - 1))?.is_ok(), "what has not aged is served")?;
+        expect(stage.read(G, read.from(last - 2))? == Err(ReadError::Frozen { era: 1 }), WAITS)?;
         stage.change(Change::SetRetention(Retention::default()))?;
-        stage.expect_log(G, &app, &["first", "older", "newer"])?;
+        stage.expect_log(G, &app, &["first", "older", "newer", "newest"])?;
         stage.tell("a retention runs once the namespace is open");
         stage.change(Change::SetRetention(retention))?;
         stage.run_for(ms(30_000))?;
@@ -141,7 +156,8 @@ fn a_retention_whose_end_may_be_lost_withholds_entries_and_drops_none_until_the_
 
 #[test]
 fn a_limit_on_bytes_tells_no_reader_of_a_floor_that_falls_as_the_namespace_opens() {
-    needs("core.only_age_withholds_entries", "the floor fell", || {
+    const SERVED: &str = "the oldest entry is served";
+    needs("core.only_age_withholds_entries", SERVED, || {
         let mut stage = recovered(|_| Ok(()))?;
         let (app, user) = (stage.app.clone(), stage.via(G));
         stage.resume(user, &app, 1, false)?;
@@ -150,6 +166,7 @@ fn a_limit_on_bytes_tells_no_reader_of_a_floor_that_falls_as_the_namespace_opens
             stage.save(user, app.ns, &app.owner, Action::data(text))?;
         }
         stage.run_for(ms(22_000))?;
+        expect(!is_told_to_wait(&mut stage)?, SERVED)?;
         let shut = stage.floor(user, &app)?;
         stage.reopen(G, 1)?;
         expect(stage.floor(user, &app)? >= shut, "the floor fell")?;

@@ -18,6 +18,7 @@ mod replays;
 mod returns;
 mod rosters;
 mod seating;
+mod settings;
 mod stewards;
 mod storing;
 mod surveys;

@@ -1,0 +1,10 @@
+# A takeover brought back settings that the owners had undone
+
+Scripts: `takeover-revives-undone-settings`
+State: fixed
+
+A model that tested 0.6.0 and this release's fixes found it. One change named a recovery key and set `--max-age` or `--public`, and the next undid that setting. A recovery lost both, the namespace took new writes, and a second recovery got a backup with both. After a takeover the new writes aged out, or a stranger read them.
+
+The leader saved the first change again, whole and under a later stamp. So the resumption took the lost undoing for outdated. A closing time could come back in the same way, and so could a withdrawn role whose grant the change had waited for.
+
+Now the undoing is saved too, and [no thaw lands while a field is astray](../withheld-entries.md#whole-changes). The tests are in `crates/sim/tests/traps/decrees/settings.rs`. If nothing can put the field right, the takeover is `not_entitled`, and only the owners can resume.
