@@ -99,7 +99,6 @@ fn a_plan_replaces_a_moved_committee_whose_members_all_return_from_before_the_mo
 }
 
 #[test]
-#[ignore = "open: not traced"]
 fn no_client_calls_an_honest_node_a_liar_after_a_recovery() {
     run_restores(1_110_005_427, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }

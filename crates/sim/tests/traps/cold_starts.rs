@@ -81,6 +81,21 @@ fn two_copies_and_a_member_that_missed_a_write_are_no_quorum() {
     });
 }
 
+#[test]
+fn nor_are_two_images_from_before_their_seats_and_such_a_member() {
+    needs("raft.emptied_majorities_make_no_quorum", REVIVED, || {
+        let mut stage = Stage::new()?;
+        let before = images(&mut stage)?;
+        stage.move_to(root(), &[A, D, E])?;
+        stage.run_for(ms(6_000))?;
+        stage.kill(A);
+        stage.bid(D, "on D and E")?;
+        put_back(&mut stage, &[D, E], &before);
+        stage.start(A);
+        stay_down(&mut stage, &[A, D, E])
+    });
+}
+
 // Rule 2.
 
 /// The images reach the roster, if `reach_the_roster`, but none of the present members.
