@@ -1,10 +1,18 @@
-# A run without its volume can still make a log's first trim
+# A run without its volume could make a log's first trim
 
 Scripts: `unmounted-run-makes-first-trim`
-State: open
+State: fixed
 
-It was found while [the usual case](unmounted-run-trims-log-out-of-archive.md) was fixed. If no archiver of 0.7.0 has trimmed the log, a bare mount point looks just like the place of a new archive. A run with `--keep` copies the whole log there, and trims. The same holds once a run without `--keep` has begun an archive under the mount point.
+It was found while [the usual case](unmounted-run-trims-log-out-of-archive.md) was fixed. If no archiver had trimmed the log, a bare mount point looked just like the place of a new archive. A run with `--keep` copied the whole log there, and trimmed. It did the same once a run without `--keep` had begun an archive under the mount point.
 
-The entries are not gone. Unmount the volume, and copy what lies under the mount point into the archive.
+A folder now has a random token, and the 16 bytes of each trim's name hold that token and a hash of the folder's path. A first run with `--keep` that has nothing to trim saves a trim that drops nothing. A later run is refused if the log names its path with a token that the folder lacks. No format changed.
 
-Neither the log nor the folder can tell these cases from a deliberate start. Refusing every new folder with `--keep` would break the manual's own first command. A note in the user's home would miss jobs that run in fresh containers. A trim that names its archive would serve, but is a new field. A mount point that the archiver's user cannot write to prevents it.
+| Weighed | Why not |
+|---|---|
+| Refuse every new folder with `--keep` | It breaks the manual's first command |
+| A note in the user's home | It misses jobs that run in fresh containers |
+| Only a token | Nothing would tell a deliberate new archive, which now takes another path |
+
+It costs one policy entry for each folder, and a read of the policy at each start. One case cannot be told from a deliberate start: the very first run with `--keep` of this release is also the one without its volume. The entries then lie under the mount point. Copy them, and the token, into the archive.
+
+The test is `nor_does_one_that_would_make_the_first_trim_or_finds_an_archive_under_the_mount_point`.

@@ -107,8 +107,11 @@ impl Archiver {
                 if let Some(floor) = trims.trim(self, keep).await? {
                     report(Event::Trimmed { floor });
                 }
+                if self.follow && !trims.parts.is_empty() {
+                    trims.claim(self, keep).await?;
+                }
                 if to_trim.recv_many(&mut trims.parts, usize::MAX).await == 0 {
-                    return Ok(());
+                    return trims.claim(self, keep).await;
                 }
             }
         };
@@ -126,6 +129,7 @@ impl Archiver {
     }
 
     async fn open(&self, report: impl Fn(Event)) -> Result<Opening, Error> {
+        let (claim, is_unclaimed) = self.claim().await?;
         let Export { era, first: mut floor, last: mut size, .. } = self.kept().await?;
         let starts = self.store.starts().await?;
         if starts.latest_era() > Some(era) {
@@ -135,9 +139,6 @@ impl Archiver {
         let mut first = starts.of(era);
         let mut parts = self.store.parts_from(era, first.map_or(0, |_| floor - 1)).await?;
         let mut reader = None;
-        if parts.is_empty() && starts.earliest().is_none() && floor > 1 {
-            self.check_may_begin().await?;
-        }
         if parts.is_empty() && first.is_none() {
             let live = reader.insert(self.client.read(self.read().start(Start::Earliest)).await?);
             let start = live.cursor();
@@ -180,22 +181,7 @@ impl Archiver {
         // No era gives a number twice, so the last part need not be fetched. It may be in cold storage.
         let cursor = Cursor::bare(self.store.ns, parts.last().map_or(floor - 1, |part| part.last), era);
         parts.retain(|part| part.last >= floor);
-        Ok(Opening { cursor, reader, trims: Trims { era, floor, parts }, has_start })
-    }
-
-    /// An empty folder for a log that an archiver has trimmed may be the bare mount point of the real archive. A trim
-    /// behind a new archive there would leave its entries' only copy hidden under the volume.
-    async fn check_may_begin(&self) -> Result<(), Error> {
-        if self.keep.is_none() || !self.store.is_folder() {
-            return Ok(());
-        }
-        let entries = self.client.policy(self.store.ns, self.access.clone()).await?.entries;
-        if !entries.iter().any(|entry| crate::trims::is_archivers(&entry.write)) {
-            return Ok(());
-        }
-        let why = "an archiver has trimmed the log, but the folder has no archive of it: mount its volume again, or begin a \
-                   new archive there with one run that trims nothing (without --keep)";
-        Err(Error::Store(why.into()))
+        Ok(Opening { cursor, reader, trims: Trims { era, floor, parts, claim, is_unclaimed }, has_start })
     }
 
     /// Stores what the live log still has of a hole, and returns those parts.

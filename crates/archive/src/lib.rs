@@ -5,6 +5,7 @@
 //! the store, and neither keeps anything outside it, so both can be killed at any moment.
 
 mod archiver;
+mod claims;
 mod error;
 mod joined;
 mod part;

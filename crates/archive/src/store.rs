@@ -3,7 +3,7 @@
 //! Each era has its own row of parts, `era-E/to-…`. An empty object `starts/era-E-from-N` says where that row begins,
 //! so that the loss of its first parts shows. No object ever gets another meaning, so archivers need no lock.
 
-use crate::{Error, Part, part::Checked, s3};
+use crate::{Error, Part, claims::Token, part::Checked, s3};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream::BoxStream};
 use keelway_client::format::{Era, NsId, Seq};
@@ -12,6 +12,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 const STARTS: &str = "starts";
+const TOKENS: &str = "tokens";
 /// A transfer gets the time that it would take at this rate, on top of the user's.
 const SLOWEST_BYTES_PER_S: u64 = 256 << 10;
 
@@ -96,8 +97,9 @@ impl Store {
         Ok(Self { pin: self.inode()?, ..self.clone() })
     }
 
-    pub(crate) fn is_folder(&self) -> bool {
-        self.folder.is_some()
+    /// Its absolute path, unless it is in a bucket. Links are not followed, since they may lie on the volume.
+    pub(crate) fn folder(&self) -> Option<PathBuf> {
+        std::path::absolute(self.folder.as_ref()?).ok()
     }
 
     fn inode(&self) -> Result<Option<(u64, u64)>, Error> {
@@ -149,6 +151,17 @@ impl Store {
 
     pub(crate) async fn put_start(&self, era: Era, first: Seq) -> Result<(), Error> {
         let path = self.path(format!("{STARTS}/{}-from-{first}", Part::row(era)));
+        self.within(0, self.objects.put(&path, Bytes::new().into())).await.map(drop)
+    }
+
+    /// Archivers that begin together may each add one.
+    pub(crate) async fn tokens(&self) -> Result<Vec<Token>, Error> {
+        self.names(self.objects.list(Some(&self.path(TOKENS))), |name| hex::FromHex::from_hex(name).ok())
+            .await
+    }
+
+    pub(crate) async fn put_token(&self, token: Token) -> Result<(), Error> {
+        let path = self.path(format!("{TOKENS}/{}", hex::encode(token)));
         self.within(0, self.objects.put(&path, Bytes::new().into())).await.map(drop)
     }
 

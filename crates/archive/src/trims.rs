@@ -1,7 +1,7 @@
 //! Trims the live log behind its archive.
 
-use crate::{Archiver, Error, Part, walk::Walk};
-use keelway_client::format::{Action, Change, Era, NotYet, SecretKey, Seq, Write, WriteId};
+use crate::{Archiver, Error, Part, claims::Claim, walk::Walk};
+use keelway_client::format::{Action, Change, Era, NotYet, SecretKey, Seq};
 use keelway_client::{Draft, Outcome};
 use std::sync::Arc;
 
@@ -20,6 +20,9 @@ pub(crate) struct Trims {
     pub era: Era,
     pub floor: Seq,
     pub parts: Vec<Part>,
+    pub claim: Claim,
+    /// Whether no trim names that claim yet.
+    pub is_unclaimed: bool,
 }
 
 impl Trims {
@@ -49,13 +52,28 @@ impl Trims {
         } else if live.cursor().root != walk.cursor.root {
             return Err(Error::OtherHistory { last });
         }
-        // The trim may arrive after a recovery, which gives these numbers to other entries.
-        let trim = Draft::new(store.ns, &keep.owner, Action::change(Change::Trim { floor: last + 1 }));
-        match client.send(trim.id(name(last + 1)).in_era(self.era)).await.saved() {
+        match self.send(archiver, keep, last + 1).await {
             Ok(_) => Ok(Some(last + 1)),
             Err(Outcome::NotYet(NotYet::OtherEra)) => Err(Error::Recovered),
             Err(outcome) => Err(Error::Trim(outcome)),
         }
+    }
+
+    /// Tells the log of this archive, unless a trim has. A log that has no room for that hears of it with the first trim.
+    pub async fn claim(&mut self, archiver: &Archiver, keep: &Keep) -> Result<(), Error> {
+        if self.is_unclaimed
+            && let Err(outcome @ Outcome::Unknown(_)) = self.send(archiver, keep, 1).await
+        {
+            return Err(Error::Trim(outcome));
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, archiver: &Archiver, keep: &Keep, floor: Seq) -> Result<Seq, Outcome> {
+        self.is_unclaimed = false;
+        // The trim may arrive after a recovery, which gives these numbers to other entries.
+        let trim = Draft::new(archiver.store.ns, &keep.owner, Action::change(Change::Trim { floor }));
+        archiver.client.send(trim.id(self.claim.trim_id(floor)).in_era(self.era)).await.saved()
     }
 
     /// The end of the latest untrimmed part that has `keep` bytes of parts after it.
@@ -70,16 +88,6 @@ impl Trims {
         });
         due.map(|part| part.last).filter(|last| *last >= self.floor)
     }
-}
-
-fn name(floor: Seq) -> String {
-    format!("keelway archive: trim below {floor}")
-}
-
-/// Whether it is a trim that an archiver made, and so shows that the log has an archive somewhere.
-pub(crate) fn is_archivers(write: &Write) -> bool {
-    let [Change::Trim { floor }] = write.body.action.changes() else { return false };
-    write.body.id == WriteId::from_text(&name(*floor), write.body.id.deadline())
 }
 
 /// For a root that the next entries do not go on from.
@@ -99,7 +107,8 @@ mod tests {
             last,
             bytes: last - first + 1,
         });
-        let trims = Trims { era: 0, floor: 1, parts: parts.into() };
+        let trims =
+            Trims { era: 0, floor: 1, parts: parts.into(), claim: Claim::default(), is_unclaimed: false };
         assert_eq!(
             [0, 10, 11, 20, 21].map(|keep| trims.last_due(keep)),
             [Some(30), Some(20), Some(10), Some(10), None]

@@ -126,6 +126,22 @@ fn a_run_that_starts_while_its_folder_is_away_trims_nothing() {
 }
 
 #[test]
+fn nor_does_one_that_would_make_the_first_trim_or_finds_an_archive_under_the_mount_point() {
+    let (shell, _) = three_parts();
+    let job = format!("{ARCHIVE} --keep 0B");
+    shell.ok(&format!("{ARCHIVE} --keep 1GB; {ARCHIVE} --keep 1GB; mv vault volume; keelway write lot 31"));
+    shell.fails(1, &job, "mount its volume");
+    shell.ok(ARCHIVE);
+    shell.fails(1, &job, "mount its volume");
+    assert_eq!(shell.data("keelway read lot"), numbers(1..=31));
+    // The archive may move, and then its new path is known too.
+    shell.ok("keelway archive lot --to volume --keep 1GB; mv volume moved; keelway archive lot --to volume");
+    shell.fails(1, "keelway archive lot --to volume --keep 0B", "mount its volume");
+    shell.ok(&format!("rm -r vault; mv moved vault; {job}"));
+    assert_eq!((shell.data("keelway read lot"), shell.data(READ)), (vec![], numbers(1..=31)));
+}
+
+#[test]
 fn a_new_archive_may_trim_a_log_that_has_only_aged() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create lot --max-age 1s; keelway write lot 1");
@@ -305,8 +321,7 @@ fn a_trim_that_was_checked_before_a_recovery_drops_nothing_after_it() {
     shell.ok("seq 101 106 | keelway write lot --lines");
     let stale = shell.start(&format!("{ARCHIVE} --follow --keep 1B --part-age 0s --json"));
     assert_eq!(stale.next().unwrap()["last_seq"], 7);
-    // The next part makes the first one due. The archiver stops about when it would trim that.
-    shell.ok("keelway write lot 107");
+    // The next part, which has its claim, makes the first one due. The archiver stops about when it would trim that.
     assert_eq!(stale.next().unwrap()["last_seq"], 8);
     stale.signal("STOP");
     recover(&shell, "one");
