@@ -40,7 +40,7 @@ The record now also has the owners' last word on each lost field, and the lost c
 
 ## What it costs
 
-- A reader that saw a withheld entry is told `diverged` while the namespace is frozen, undoes that entry, and reads it again. Nothing can tell it sooner that the entry will return. The simulator's judge allows that for exactly the numbers that a plan says it withholds. In return it demands that a saved write on a survivor's disk has its number in the new era.
+- A reader that saw a withheld entry is told `diverged` while the namespace is frozen, undoes that entry, and reads it again. Nothing can tell it sooner that the entry will return. After the resumption a root decides only for a reader that ends within the log, so the allowance cannot go. The simulator's judge reads the seeds that nodes are sent, and allows it only between two logs that did not get that entry from the same `Resume`. At first it allowed the numbers of every signed plan, in every later era. In return it demands that a saved write on a survivor's disk has its number in the new era.
 - A namespace from which something was withheld needs clients of 0.7.0. Below network version 13 nothing is withheld.
 - A resumption takes one more round trip there. A member that serves readers of that namespace has its gateways ask again once.
 

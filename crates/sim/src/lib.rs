@@ -24,6 +24,7 @@ mod operators;
 mod plan;
 mod post;
 mod processors;
+mod releases;
 mod restores;
 mod revival;
 mod rogue;

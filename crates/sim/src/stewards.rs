@@ -188,8 +188,6 @@ impl World {
     pub fn sign_plan(&mut self, DraftPlan { mut plan, findings, seed }: DraftPlan) -> SignedPlan {
         assert!(plan.sign(&self.roster.owner), "it is a steward");
         self.truth.decrees.push(plan.decree().clone());
-        let withheld = findings.taken.withheld.iter();
-        self.truth.withheld.extend(withheld.map(|(ns, numbers)| (*ns, plan.decree().era, numbers.clone())));
         self.describe(&plan);
         SignedPlan { plan, findings, seed: seed.into() }
     }
@@ -209,6 +207,11 @@ impl World {
         let socket = self.dial(Party::User(user), Party::Node(node), false);
         say!(self, Messages, "u{user} > s{} at n{node} {:?}", socket.connection, call.step);
         self.calls.tools.insert(socket, None);
+        if let keelway_format::recovery::Step::Load { era, part, .. } = &call.step
+            && let Ok(part) = decode(part)
+        {
+            self.truth.releases.see_seed(*era, &part);
+        }
         self.transmit(socket, encode(&Request::Recover { tag: 1, call: Box::new(call.clone()) }), None);
         socket
     }

@@ -2,6 +2,7 @@
 //!
 //! The checker sees only the log's own time stamps, so it cannot tell when those are wrong.
 
+use crate::releases::Releases;
 use crate::world::{Failure, World};
 use keelway_core::Session;
 use keelway_format::challenge::is_challenge;
@@ -61,17 +62,10 @@ pub(crate) struct Truth {
     slow: BTreeSet<usize>,
     /// Every decree that the stewards have signed.
     pub decrees: Vec<Decree>,
-    /// The numbers that their plans said each era would withhold.
-    pub withheld: Vec<(NsId, Era, std::ops::Range<Seq>)>,
+    pub releases: Releases,
 }
 
 impl Truth {
-    /// Whether the log of `era` may have this entry only from a survivor's tail. Nothing tells whether a reader saw that
-    /// very entry, so it must undo its own and read this one.
-    pub fn was_withheld(&self, ns: NsId, era: Era, seq: Seq) -> bool {
-        self.withheld.iter().any(|(of, since, numbers)| *of == ns && *since <= era && numbers.contains(&seq))
-    }
-
     pub fn closed_by(&self, ns: NsId) -> Option<Time> {
         self.namespaces.get(&ns)?.closed_by
     }
@@ -166,10 +160,7 @@ impl World {
     /// A user has read this entry in `era`, or has been told to undo it there.
     pub(crate) fn judge_kept(&mut self, era: Era, entry: &Entry, is_kept: bool) {
         let (ns, seq) = (entry.write.body.ns, entry.seq);
-        if era > 0
-            && (is_kept || !self.truth.was_withheld(ns, era, seq))
-            && self.truth.is_kept.insert((ns, era, entry.leaf()), is_kept) == Some(!is_kept)
-        {
+        if era > 0 && self.truth.is_kept.insert((ns, era, entry.leaf()), is_kept) == Some(!is_kept) {
             self.fail(Failure::Misnumbered {
                 ns,
                 era,

@@ -370,10 +370,14 @@ impl World {
                     && self.truth.decrees.contains(&recovery.decree)
                     && recovery.decree.replaces(&Prefix::whole(recovery.cursor.ns)) =>
             {
-                let mut read = self.calls.readings.get(&id).into_iter().flat_map(|reading| &reading.entries);
+                let reading = self.calls.readings.get(&id).into_iter();
+                let mut read = reading.flat_map(|reading| reading.entries.iter().zip(&reading.eras));
                 // Entry 1 holds no data, and is undone whenever nothing after it remains.
-                if let Some(undone) = read.find(|entry| entry.seq > recovery.cursor.seq.max(1)).cloned() {
-                    self.judge_kept(recovery.cursor.era, &undone, false);
+                let protocol::Cursor { ns, seq, era, .. } = recovery.cursor;
+                if let Some((undone, read_in)) = read.find(|(entry, _)| entry.seq > seq.max(1))
+                    && !self.truth.releases.may_return(ns, (undone.seq, undone.write.hash()), [*read_in, era])
+                {
+                    self.judge_kept(era, &undone.clone(), false);
                 }
             }
             ReadError::Fork(_) | ReadError::Diverged { .. } | ReadError::Behind { .. } => {

@@ -87,6 +87,7 @@ pub const NEEDS: &[(Rule, &str)] = &[
     (ForgetFirst, "nodes=4 founded=D,A heirs=1BC,1A victims=C writes=1 deaths=1 recoveries=2 unheard=1"),
     (Freeze, "nodes=5 founded=E,ABC heirs=1D victims=ABC writes=2 deaths=2 recoveries=1"),
     (ResumeNamesEra, "nodes=4 founded=D,A heirs=1B,1C victims=AB writes=2 deaths=2 recoveries=2"),
+    (ResumeNamesEra, "nodes=4 founded=D,A heirs=1B,1C victims=AB writes=2 strays=1 deaths=2 recoveries=2"),
     (ResumeShutFirst, "nodes=5 founded=E,ABC heirs=1D victims=ABC writes=1 revokes=1 deaths=2 recoveries=1"),
     (ListsEndBeforeJoint, "nodes=4 founded=ABC aims=0ABD victims=C deaths=1 moves=1 heals=1"),
     (RetiredHaveStored, "nodes=6 founded=ABC aims=0ABD victims=EF deaths=2 retires=2 moves=1 heals=1"),

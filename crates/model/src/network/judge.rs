@@ -49,10 +49,13 @@ impl State {
     }
 
     /// Whether two logs of a namespace are one, or part at a `Resume` that was signed for its committee's era, or at an
-    /// entry that was withheld until then.
+    /// entry that was withheld until such a `Resume`.
     pub(super) fn part_by_consent(&self, one: &Line, other: &Line) -> bool {
         let is_consent = |one: &Numbered| matches!(one.entry, Entry::Resume { era, .. } if era == self.era(one.group.into()));
-        one.parting(other).is_none_or(|pair| pair.iter().any(|one| one.was_withheld || is_consent(one)))
+        let consents = |line: &Line, at: usize| {
+            line.get(at + usize::from(line[at].was_withheld)).is_some_and(is_consent)
+        };
+        one.parting(other).is_none_or(|at| consents(one, at) || consents(other, at))
     }
 }
 

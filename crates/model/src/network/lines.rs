@@ -46,12 +46,9 @@ impl Line {
         self.entries().rev().find_map(resume).unwrap_or((0, true))
     }
 
-    /// The two entries that first share a number.
-    pub fn parting(&self, other: &Self) -> Option<[Numbered; 2]> {
-        self.iter()
-            .zip(other.iter())
-            .find(|(ours, theirs)| ours != theirs)
-            .map(|(ours, theirs)| [*ours, *theirs])
+    /// The first place at which they have different entries.
+    pub fn parting(&self, other: &Self) -> Option<usize> {
+        self.iter().zip(other.iter()).position(|(ours, theirs)| ours != theirs)
     }
 }
 

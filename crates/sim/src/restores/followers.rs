@@ -65,7 +65,7 @@ impl Follower {
                 mark("sim.reader_diverges");
                 let undone = self.log.split_off(&(recovery.kept + 1));
                 if let Some((seq, write)) = undone.range(2..).next()
-                    && !world.truth.was_withheld(ns, recovery.cursor.era, *seq)
+                    && !world.truth.releases.may_return(ns, (*seq, *write), [self.era, recovery.cursor.era])
                 {
                     ledger.undo(ns, recovery.cursor.era, *seq, *write)?;
                 }
