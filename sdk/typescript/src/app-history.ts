@@ -57,6 +57,9 @@ export class History {
   private isMarked = false;
   /** Whether it admits only its owners, after a recovery. */
   isShut = false;
+  /** The numbers of the revocations since then, and of those in each such time that has ended. Owners repeat lost ones there. */
+  private readonly whileShut: number[] = [];
+  readonly repeats = new Set<number>();
   isDeleted = false;
   recovery: string | null = null;
   /** Every recovery commitment that it has had. */
@@ -268,7 +271,9 @@ export class History {
     if ("owners" in change) this.rotate(change.owners, act.seq);
     if (change.kind === "recover") this.recovery = null;
     if (change.kind === "resume") this.isShut = !change.open;
+    if (!this.isShut) for (const seq of this.whileShut.splice(0)) this.repeats.add(seq);
     if (change.kind === "revoke") {
+      if (this.isShut) this.whileShut.push(act.seq);
       const { grants } = change;
       const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
       for (const key of change.keys) this.revoked.add(key, { ...act, trusted });

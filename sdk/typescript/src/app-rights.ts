@@ -260,24 +260,43 @@ export class Rights {
   /**
    * The keys that `asked` bans. A namespace's copy of a role has its copier as issuer, and so does not fall with the
    * original. So the holders of fallen roles are banned by name, but only once the catalog has taken the fall.
-   * A sync bans them all, since it finishes the catalog's plain revocations.
+   * A sync bans them all, since it finishes the catalog's plain revocations. It leaves out a fall that a resumption has
+   * repeated, since the grants that spared those keys may be lost too.
    */
   private banned({ keys, roles, grantsFall, isSync }: Asked): Map<string, number> {
     const banned = new Map<string, number>();
     if (roles) return banned;
     for (const key of keys) banned.set(key, grantsFall ? 0 : Infinity);
+    const isAsked = (one: Given) =>
+      (isSync && !this.catalog.repeats.has(this.fellAt(one))) || keys.has(one.issuer!);
     for (const key of this.catalog.appGiven.keys()) {
-      const isCovered = (fallen: Role) =>
-        this.standing(key).some(
-          ({ role }) => role === fallen || RANK[role] >= Math.max(RANK.inviter, RANK[fallen]),
-        );
       const lost = this.unwithdrawn(key).filter(
-        (one) => (isSync || keys.has(one.issuer!)) && this.hasFallen(one) && !isCovered(one.role),
+        (one) => this.hasFallen(one) && isAsked(one) && !this.isSpared(key, one),
       );
-      if (lost.length > 0 && !this.catalog.isOwner(key))
-        tighten(banned, [key, lost.some(({ role }) => RANK[role] > 0) ? 0 : Infinity]);
+      if (lost.length > 0) tighten(banned, [key, lost.some(({ role }) => RANK[role] > 0) ? 0 : Infinity]);
     }
     return banned;
+  }
+
+  /**
+   * Whether a key has been an owner, or has had this role or a higher one by another grant, at any time since the role
+   * fell. A ban is for ever, so no later handover or withdrawal may bring one about.
+   */
+  private isSpared(key: string, fallen: Given): boolean {
+    const { catalog } = this;
+    const at = this.fellAt(fallen);
+    const covers = (one: Given) =>
+      (one.role === fallen.role || RANK[one.role] >= Math.max(RANK.inviter, RANK[fallen.role])) &&
+      !this.hasFallen(one) &&
+      !catalog.hasLeftSince(key, one.seq) &&
+      !this.wasWithdrawnBefore(key, one, at);
+    return catalog.isOwner(key) || catalog.hasLeftSince(key, at) || catalog.appGiven.of(key).some(covers);
+  }
+
+  private wasWithdrawnBefore(key: string | undefined, { role, seq }: Given, at: number): boolean {
+    return this.catalog
+      .withdrawals(key, role)
+      .some((one) => one.rank === RANK.owner && seq < one.seq && one.seq < at);
   }
 
   /** The bans that are asked for, and that no signer with the rank of `me` or more has put in the catalog. */
@@ -305,14 +324,18 @@ export class Rights {
   /** A key's roles in the app just before the catalog's entry `at`. */
   private rolesBefore(key: string | undefined, at: number): Role[] {
     const { catalog } = this;
-    const stood = ({ issuer, seq, role }: Given) =>
-      seq < at &&
-      !catalog.revoked.of(issuer).some((ban) => ban.seq < at && ban.trusted < seq) &&
-      !catalog.withdrawals(key, role).some((one) => one.rank === RANK.owner && seq < one.seq && one.seq < at);
+    const stood = (given: Given) =>
+      given.seq < at &&
+      !catalog.revoked.of(given.issuer).some((ban) => ban.seq < at && ban.trusted < given.seq) &&
+      !this.wasWithdrawnBefore(key, given, at);
     return catalog.appGiven
       .of(key)
       .filter(stood)
       .map(({ role }) => role);
+  }
+
+  private fellAt({ issuer, seq }: Given): number {
+    return this.bans(issuer).find(({ trusted }) => trusted < seq)!.seq;
   }
 
   private hasFallen({ issuer, seq }: Given): boolean {

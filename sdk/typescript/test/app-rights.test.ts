@@ -19,6 +19,7 @@ interface Life {
       keys: string[];
       roles: Role[] | null;
       grants_fall: boolean;
+      is_sync?: boolean;
       withdrawn?: Record<string, Role[]>;
     } | null;
     handover?: { owners: string[]; keeps_recovery: boolean };
@@ -47,6 +48,7 @@ test("a namespace lacks the same changes as in the vectors", () => {
         keys: new Set(asked.keys),
         roles: asked.roles ?? undefined,
         grantsFall: asked.grants_fall,
+        isSync: asked.is_sync ?? false,
         withdrawn: asked.withdrawn && {
           keys: new Set(Object.keys(asked.withdrawn)),
           roles: Object.values(asked.withdrawn)[0]!,

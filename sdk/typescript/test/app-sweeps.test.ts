@@ -220,6 +220,24 @@ test("a role that falls in the catalog ends in its lots", async (t) => {
   await assert.rejects(app.grant(thief!.public), /revoked/);
 });
 
+test("a key that a fall has spared is not banned after a handover or a withdrawal", async (t) => {
+  const [bus, [founder, heir, desk, bidder]] = [await client(t), await keys(4)];
+  const catalog = await bus.create(t.name);
+  const [app, founders, heirs] = [owner, founder, heir].map((key) => bus.app(catalog, { key }));
+  const lot = await app!.create(`${t.name}/lot`);
+  await app!.rotate(founder!.public);
+  await founders!.grant([heir!.public, desk!.public], { role: "inviter" });
+  await founders!.rotate(heir!.public);
+  await heirs!.grant(desk!.public, { role: "admin" });
+  await heirs!.grant(bidder!.public);
+  saved(await bus.revoke(catalog, founder!.public, { key: heir, grants: { kind: "fall" } }));
+  await heirs!.withdraw(desk!.public, { role: "admin" });
+  await heirs!.rotate(owner.public);
+  await app!.sync();
+  await app!.grant([desk!.public, heir!.public]);
+  for (const key of [desk, heir, bidder]) saved(await bus.write(lot, "bid", { key }));
+});
+
 test("a ban that joint owners sign reaches the lots of their unmarked catalog", async (t) => {
   const [bus, [partner, cheat]] = [await client(t), await keys(2)];
   const catalog = await bus.create(t.name);

@@ -8,6 +8,7 @@ use keelway_format::{
 };
 use keelway_log::Policy;
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
@@ -101,6 +102,8 @@ pub(crate) struct History {
     pub recovery_changes: Vec<Place>,
     /// The last entry that has said which app's invitations count here, or 0.
     pub app_set_at: Seq,
+    /// The entries while it was shut after a recovery, if it has opened since. Owners repeat lost changes there.
+    repeats: Vec<Range<Seq>>,
 }
 
 impl History {
@@ -113,6 +116,7 @@ impl History {
         let (mut recovery_changes, mut last_by_owners) = (Vec::new(), 1);
         let (mut ever_owners, mut commitments) = (HashSet::new(), HashSet::new());
         let (mut withdrawn, mut last_withdrawal) = (HashMap::<_, Vec<_>>::new(), 0);
+        let (mut repeats, mut shut_at) = (Vec::new(), None);
         for &Entry { seq, ref write, .. } in &entries {
             let rank = match (&policy, &write.signers) {
                 (Some(policy), Signers::Key(key, _)) => Rank::of(policy, key),
@@ -176,6 +180,10 @@ impl History {
             if policy.as_ref()?.recovery() != held {
                 recovery_changes.push((policy.as_ref()?.era(), seq));
             }
+            match policy.as_ref()?.is_shut() {
+                true => _ = shut_at.get_or_insert(seq),
+                false => repeats.extend(shut_at.take().map(|at| at..seq)),
+            }
             ever_owners.extend(&policy.as_ref()?.owners().keys);
             commitments.extend(policy.as_ref()?.recovery());
         }
@@ -198,6 +206,7 @@ impl History {
             commitments,
             recovery_changes,
             app_set_at,
+            repeats,
         })
     }
 
@@ -220,6 +229,11 @@ impl History {
     /// Whether a key has ceased to be an owner after entry `seq`.
     pub fn has_left_since(&self, key: &PublicKey, seq: Seq) -> bool {
         self.left_at.get(key).is_some_and(|left| seq < *left)
+    }
+
+    /// Whether a resumption that has ended may have made entry `seq`, in place of one that a recovery lost.
+    pub fn may_be_a_repeat(&self, seq: Seq) -> bool {
+        self.repeats.iter().any(|repeats| repeats.contains(&seq))
     }
 
     /// The last entry that made a key an owner while this key was one, or before.

@@ -121,10 +121,9 @@ impl Rights {
     fn roles_before(&self, key: &PublicKey, at: Seq) -> impl Iterator<Item = Role> {
         let stood = move |given: &&Given| {
             let mut bans = given.issuer.iter().flat_map(|issuer| self.catalog.revocations(issuer));
-            let mut withdrawals = self.catalog.withdrawals(key, given.role);
             given.seq < at
                 && !bans.any(|ban| ban.seq < at && ban.trusted < given.seq)
-                && !withdrawals.any(|one| one.rank == Rank::Owner && (given.seq..at).contains(&one.place.1))
+                && !self.was_withdrawn_before(key, given, at)
         };
         self.all_given(key).filter(stood).map(|given| given.role)
     }
@@ -140,23 +139,43 @@ impl Rights {
 
     /// The keys that `asked` bans, each with whether its grants fall. A namespace's copy of a role has its copier as
     /// issuer, and so does not fall with the original. So the holders of fallen roles are banned by name, but only once
-    /// the catalog has taken the fall. A sync bans them all, since it finishes the catalog's plain revocations.
+    /// the catalog has taken the fall. A sync bans them all, since it finishes the catalog's plain revocations. It leaves
+    /// out a fall that a resumption has repeated, since the grants that spared those keys may be lost too.
     fn banned(&self, asked: &AppChange) -> BTreeMap<PublicKey, bool> {
         let mut banned = BTreeMap::from_iter(asked.banned().map(|key| (*key, asked.grants_fall)));
-        let is_asked =
-            |given: &Given| asked.is_sync || given.issuer.is_some_and(|issuer| asked.keys.contains(&issuer));
+        let is_asked = |given: &Given, at| {
+            (asked.is_sync && !self.catalog.may_be_a_repeat(at))
+                || given.issuer.is_some_and(|issuer| asked.keys.contains(&issuer))
+        };
         for key in self.catalog.app_given.keys().filter(|_| asked.is_revocation()) {
-            let is_covered =
-                |role| self.standing(key).any(|one| one.role == role || one.role >= Role::Inviter.max(role));
-            let lost = self.unwithdrawn(key).filter(|given| is_asked(given) && self.has_fallen(given));
-            let lost = lost.filter(|given| !is_covered(given.role));
-            if let Some(role) = lost.map(|given| given.role).max()
-                && !self.catalog.policy.is_owner(key)
-            {
+            let lost = self.unwithdrawn(key).filter(|given| {
+                self.fell_at(given)
+                    .is_some_and(|at| is_asked(given, at) && !self.is_spared(key, given.role, at))
+            });
+            if let Some(role) = lost.map(|given| given.role).max() {
                 *banned.entry(*key).or_default() |= role >= Role::Inviter;
             }
         }
         banned
+    }
+
+    /// Whether a key has been an owner, or has had this role or a higher one by another grant, at any time since the
+    /// entry `at` felled the role. A ban is for ever, so no later handover or withdrawal may bring one about.
+    fn is_spared(&self, key: &PublicKey, role: Role, at: Seq) -> bool {
+        let covers = |one: &Given| {
+            (one.role == role || one.role >= Role::Inviter.max(role))
+                && !self.has_fallen(one)
+                && !self.catalog.has_left_since(key, one.seq)
+                && !self.was_withdrawn_before(key, one, at)
+        };
+        self.catalog.policy.is_owner(key)
+            || self.catalog.has_left_since(key, at)
+            || self.all_given(key).any(covers)
+    }
+
+    fn was_withdrawn_before(&self, key: &PublicKey, given: &Given, at: Seq) -> bool {
+        let mut withdrawals = self.catalog.withdrawals(key, given.role);
+        withdrawals.any(|one| one.rank == Rank::Owner && (given.seq..at).contains(&one.place.1))
     }
 
     /// The bans that are asked for, and that no signer of this rank or more has put in the catalog.
@@ -171,10 +190,11 @@ impl Rights {
     }
 
     fn has_fallen(&self, given: &Given) -> bool {
-        given
-            .issuer
-            .and_then(|issuer| self.trusted(&issuer, Rank::None))
-            .is_some_and(|until| until < given.seq)
+        self.fell_at(given).is_some()
+    }
+
+    fn fell_at(&self, given: &Given) -> Option<Seq> {
+        self.bans(&given.issuer?, Rank::None).find(|ban| ban.trusted < given.seq).map(|ban| ban.seq)
     }
 
     /// An owner's roles end with its ownership.

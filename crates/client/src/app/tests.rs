@@ -135,6 +135,9 @@ impl World {
                 asked["withdrawn"] =
                     one.withdrawn.iter().map(|(key, roles)| (key.to_string(), names(roles))).collect();
             }
+            if one.is_sync {
+                asked["is_sync"] = true.into();
+            }
             asked
         };
         self.cases.push(json!({
@@ -408,6 +411,27 @@ fn the_ban_of_a_former_owner_names_the_holders_of_the_roles_that_fell_before() {
     }
 }
 
+/// A resumption repeats a fall, and not the grant that had spared the founder's bidder.
+fn after_a_repeated_fall() -> World {
+    let (mut world, [old, new], bidder) = (World::new(0), OWNERS, key(200));
+    world.record(old, &AppChange::grant(&[bidder], &[Role::Writer])).unwrap();
+    world.change(CATALOG, old, Change::SetOwners(Owners::one(key(new)))).unwrap();
+    let fall = Change::Revoke { keys: vec![key(old)], grants: Grants::Fall };
+    for change in [Change::Resume { era: 1, open: false }, fall, Change::Resume { era: 1, open: true }] {
+        world.change(CATALOG, new, change).unwrap();
+    }
+    for (asked, bans) in [(AppChange::sync(), false), (AppChange::revoke(&[key(old)], true), true)] {
+        world.record(new, &asked).unwrap();
+        assert_eq!(world.policy(CATALOG).revoked_at(&bidder).is_some(), bans);
+    }
+    world
+}
+
+#[test]
+fn a_fall_that_a_resumption_has_repeated_bans_no_holder_until_that_is_asked_for() {
+    after_a_repeated_fall();
+}
+
 /// A lot that has an overseer joins a catalog with two owners.
 fn after_an_oversight() -> World {
     let (mut world, [first, second]) = (World::new(0), OWNERS);
@@ -438,7 +462,7 @@ fn vectors() {
             .chain([after_a_wider_fall(false), after_an_oversight()])
             .chain((0..2).map(withdrawals::live))
             .chain((0..3).map(handovers::live))
-            .chain([handovers::after_a_demotion()])
+            .chain([handovers::after_a_demotion(), after_a_repeated_fall()])
             .map(life),
     );
     // The order of keys otherwise depends on which crates are built beside this one.

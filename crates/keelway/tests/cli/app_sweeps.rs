@@ -268,6 +268,22 @@ fn a_role_that_falls_in_the_catalog_ends_in_its_lots() {
 }
 
 #[test]
+fn a_key_that_a_fall_has_spared_is_not_banned_after_a_handover_or_a_withdrawal() {
+    let shell = house("heir buyer desk bidder cheat");
+    shell.ok("keelway app grant house heir desk --role inviter; keelway ns rotate house heir --app");
+    shell.ok(
+        "keelway app grant house desk --role admin --key heir; keelway app grant house bidder --key heir",
+    );
+    shell.ok("keelway app revoke house dev --grants fall --ungranted --key heir");
+    shell.ok("keelway app withdraw house desk --role admin --key heir");
+    shell.ok(
+        "keelway ns rotate house buyer --app --key heir; keelway revoke house cheat --ungranted --key buyer",
+    );
+    shell.ok("keelway app grant house desk heir --key buyer");
+    assert_eq!(["desk", "heir", "bidder"].map(|key| writes(&shell, "lot", key)), [true; 3]);
+}
+
+#[test]
 fn a_ban_that_joint_owners_sign_reaches_the_lots_of_their_unmarked_catalog() {
     let shell = house("partner cheat");
     shell.ok("keelway ns create joint; keelway ns rotate joint dev partner --threshold 2");
