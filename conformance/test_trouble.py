@@ -156,6 +156,29 @@ def test_a_letter_that_a_recovery_has_lost_holds_its_namespace(
     assert [letter["seq"] for letter in letters(network, dead)] == [2] * (replays or not is_lost)
 
 
+def test_an_entry_that_was_given_up_reaches_no_later_sink_until_a_seek(
+    network: Network, any_client: Connect, connect: Connect
+) -> None:
+    client = connect()
+    [lot], house, dead = create_lots(network, 1), client.create("house"), client.create("dead")
+    fill(client, lot, [b"bad", b"bid"])
+    # To the group, a letter that is refused looks like one whose worker died before the commit.
+    client.call("set", dead, settings={"max_payload": 1})
+    assert work(client, house, dead_letter=dead)["held"] == [f"{lot}:2"]
+    for mended in client, any_client(language="rust"):
+        taken = work(mended, house, reject="other", dead_letter=dead)
+        assert (taken["entries"], taken["held"]) == ([], [f"{lot}:2"])
+    client.call("set", dead, settings={"max_payload": 9000})
+    taken = work(client, house, reject="other", dead_letter=dead)
+    assert (taken["entries"], [one["seq"] for one in taken["notices"]]) == ([f"{lot}:3"], [2])
+
+    client.call("set", dead, settings={"max_payload": 1})
+    fill(client, lot, [b"bad"])
+    assert work(client, house, dead_letter=dead)["held"] == [f"{lot}:4"]
+    assert client.call("seek", house, group="g", places=[f"{lot}:3"]) == {}
+    assert work(client, house, reject="other", dead_letter=dead)["entries"] == [f"{lot}:4"]
+
+
 def test_nothing_is_skipped_without_its_letter(network: Network, connect: Connect) -> None:
     client = connect()
     [lot], house, dead = create_lots(network, 1), client.create("house"), client.create("dead")
@@ -231,6 +254,25 @@ def test_a_close_is_told_once_after_the_last_bid(network: Network, connect: Conn
     assert work(client, house, reject="closed", closes=True)["held"] == [f"{ended}:2"]
     assert [notice["ns"] for notice in work(client, house, closes=True)["notices"]] == [ended]
     assert work(client, house, closes=True)["notices"] == []
+
+
+@pytest.mark.parametrize("own", [{}, {"places": []}], ids=["in the group", "own places"])
+def test_runs_that_end_are_told_a_soft_close_whose_last_bid_has_aged_out(
+    network: Network, connect: Connect, own: Json
+) -> None:
+    client = connect()
+    [lot], house = create_lots(network, 1), client.create("house")
+    client.call("set", lot, settings={"close_at": round(time.time() * 1000) + 4000, "extend_ms": 8000})
+    last = client.write(lot, b"bid")["seq"]
+    cursors = work(client, house, **own)["cursors"]
+    client.call("set", lot, settings={"max_age_ms": 1000})
+    while network.payloads(lot):
+        time.sleep(0.2)
+    own = own and {"places": cursors}
+    while not (notices := work(client, house, closes=True, **own)["notices"]):
+        time.sleep(0.5)
+    assert [(one["kind"], one["seq"] >= last) for one in notices] == [("closed", True)]
+    assert client.write(lot, b"late")["outcome"] == "refused"
 
 
 def test_a_level_namespace_waits_for_no_backlog(network: Network, connect: Connect) -> None:

@@ -1,17 +1,19 @@
-# A worker that does not follow is never told a soft close, if entries age out within the extension
+# A worker that did not follow was never told a soft close, if entries aged out within the extension
 
 Scripts: `job-is-never-told-close-of-brief-lot`
-State: open
+State: fixed
 
-The model that fixed [the same for follows](aged-lot-is-never-told-closed.md) found it. It needs a `--max-age` that is less than 5 s longer than `--extend`, and a last bid that ages out before the run that could tell the close.
+The model that fixed [the same for follows](aged-lot-is-never-told-closed.md) found it. Only the last bid's stamp, or a head that is one extension old and has no later bid, proves such a close. A follow kept either in memory. A run that ended kept only its place, which has no time.
 
-Only the bid's stamp, or a head that is one extension old and has no later bid, proves such a close. A follow keeps either in memory. A run that ends keeps only its place, which has no time. One run with `--follow` that lasts an extension tells the close.
+A run that finds the last bid dropped now leaves two notes in the group's log: the time of that head, and the bid's number. The first run that comes one extension later tells the close.
 
-| Option | Why not |
+| Weighed | Why not |
 |---|---|
-| Take the time of the group's record that saved the place | It is another committee's time, and a snapshot loses it |
-| A note with the place's number and a time | A note holds one number. Two notes can be parted by a crash, and then tell a close too early |
-| A note whose ID names the place | It is sound, but a group never forgets a note, so they pile up with each burst of bids |
+| The time of the group's record that saved the place | It is another committee's time, and a snapshot loses it |
+| A note whose ID names the place | A group never forgets a note, so they would pile up |
 | Wait for one extension before the run ends | An extension may be hours |
+| Note each bid's stamp as it is read | It would tell the close sooner, but add to every commit of every lot |
 
-The third is the one to build, together with a record that forgets notes.
+Two notes were first thought unsound, since a crash can part them. They are sound if the time is saved first: a later bound also holds for the earlier bid that the other note still names.
+
+The test is `test_runs_that_end_are_told_a_soft_close_whose_last_bid_has_aged_out`, in each language.

@@ -8,12 +8,13 @@ mod close;
 mod lanes;
 mod letters;
 mod listers;
-mod notes;
+pub(crate) mod notes;
 mod part;
 mod piece;
 mod starts;
 
 pub(crate) use catalog::Catalog;
+pub(crate) use close::DroppedData;
 pub(crate) use letters::DeadLetters;
 pub(crate) use notes::began_id;
 pub(crate) use part::{Rules, can_pass, has_left};
@@ -31,8 +32,9 @@ use keelway_protocol::{Cursor, Read, ReadError, Start};
 use lanes::Lanes;
 use part::{Part, Shared};
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::task::{Context, Poll};
+use tokio::time::Instant;
 
 /// A batch ends with the page that takes it past either of these.
 const BATCH_WEIGHT: usize = 8 << 20;
@@ -228,6 +230,11 @@ impl AppReader {
         self.run(part);
     }
 
+    /// What is known of each namespace's last data, where that has been dropped and may put off a close.
+    pub(crate) fn dropped_data(&self) -> MutexGuard<'_, DroppedData> {
+        self.shared.dropped_data()
+    }
+
     /// The place after the last entry given, in each namespace, with the reader's notes.
     pub fn cursors(&self) -> impl ExactSizeIterator<Item = Cursor> {
         let mut all = Vec::from_iter(self.places());
@@ -365,7 +372,9 @@ impl AppReader {
         if self.shared.rules.closes.is_some() {
             let told =
                 self.places.get(notes::closed_id(place.ns)).filter(|note| notes::is_told(note, &place));
-            part.close = told.map_or_else(Close::unknown, |note| Close::Told(note.era));
+            let open =
+                || Close::Open(Some(Instant::now()), self.dropped_data().known.get(&place.ns).copied());
+            part.close = told.map_or_else(open, |note| Close::Told(note.era));
         }
         part
     }

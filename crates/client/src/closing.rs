@@ -28,7 +28,7 @@ pub struct ClosingWatch {
 }
 
 /// What is known of a data entry's time. It outlasts the entry.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Stamp {
     pub seq: Seq,
     /// That in which it was read.

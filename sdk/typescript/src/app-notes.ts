@@ -40,6 +40,13 @@ export const closedId = (ns: string): string => inShareOf(ns, `keelway closed ${
 /** That of the note whose number is a namespace's last letter in the namespace `dead`. It is in the same share. */
 export const letterId = (dead: string, ns: string): string => inShareOf(ns, `keelway letter ${dead} ${ns}`);
 
+/** That of the note whose number is twice that of what the group is giving up in a namespace, and one more for a notice. */
+export const givenUpId = (ns: string): string => inShareOf(ns, `keelway given up ${ns}`);
+
+/** Those of the notes with a bound on the time of a namespace's last data, and with that entry's number. */
+export const droppedIds = (ns: string): string[] =>
+  ["time", "entry"].map((what) => inShareOf(ns, `keelway dropped ${what} ${ns}`));
+
 /** A recovery, or a seek to an earlier place, has the close told again. */
 export const isTold = (note: Place | undefined, place: Place): boolean =>
   !!note?.isMark && note.seq <= place.seq && (note.era ?? 0) >= (place.era ?? 0);

@@ -123,6 +123,8 @@ export class AppReader implements AsyncIterable<AppBatch> {
   places = new Map<string, Place>();
   /** @internal Closes after this time are told. */
   closesSince: number | undefined;
+  /** @internal Where a group keeps a bound on the time of each namespace's last data, if that has been dropped. */
+  droppedData: { get(ns: string): Stamp | undefined; set(ns: string, stamp: Stamp): void } | undefined;
   private readonly surveyInTurn = pLimit(LOOKS_IN_FLIGHT);
   private covers: (ns: string) => boolean = () => false;
   /** How many of the catalog's namespaces it has looked at, since the last `seek`. */
@@ -271,6 +273,11 @@ export class AppReader implements AsyncIterable<AppBatch> {
     void this.getPast(this.replace(ns), piece, error);
   }
 
+  /** @internal The try after which something becomes a dead letter, if the group has those. */
+  get lastTry(): number | undefined {
+    return this.plan.rules?.deadLetters && this.plan.rules.tries;
+  }
+
   /** All that has come, with the places that no batch has given yet. */
   private take(): AppBatch | undefined {
     const pieces = this.takePieces();
@@ -397,7 +404,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     if (this.closesSince !== undefined) {
       const note = this.places.get(closedId(ns));
       if (isTold(note, place)) part.toldIn = note!.era ?? 0;
-      else part.close = { kind: "open", dueAt: 0 };
+      else [part.close, part.lastData] = [{ kind: "open", dueAt: 0 }, this.droppedData?.get(ns)];
     }
     this.drop(ns);
     this.leeways.delete(ns);
@@ -499,6 +506,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     try {
       const close = await this.surveyInTurn(() => survey(this.looks, ns, this.closesSince!, part));
       if (part.close === asked) part.close = close;
+      if (close.kind === "open" && part.lastData?.isExact === false) this.droppedData?.set(ns, part.lastData);
       if (this.running.has(part)) this.awaitClose(ns, part);
     } catch (error) {
       if (part.close === asked) part.close = { kind: "open", dueAt: 0 };

@@ -5,9 +5,9 @@
 //! one survey to the next, since that entry may age out before the close.
 
 use crate::{client::Client, closing::Stamp};
-use keelway_format::{Action, Change, Entry, Era, Seq, Time};
+use keelway_format::{Action, Change, Entry, Era, NsId, Seq, Time};
 use keelway_protocol::{Batch, Read, ReadError};
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 use tokio::time::Instant;
 
 /// The shortest wait for a closing time, and the longest, since timers stand still while the machine sleeps.
@@ -29,6 +29,24 @@ pub(super) enum Close {
         last: Seq,
         time: Option<Time>,
     },
+}
+
+/// Bounds on the times of namespaces' last data, which a group keeps from one run to the next.
+#[derive(Default)]
+pub(crate) struct DroppedData {
+    pub known: HashMap<NsId, Stamp>,
+    /// Those that surveys have found since the group last saved any.
+    pub unsaved: Vec<(NsId, Stamp)>,
+}
+
+impl DroppedData {
+    pub(super) fn see(&mut self, ns: NsId, close: Close) {
+        if let Close::Open(_, Some(stamp @ Stamp { is_exact: false, .. })) = close
+            && self.known.insert(ns, stamp) != Some(stamp)
+        {
+            self.unsaved.push((ns, stamp));
+        }
+    }
 }
 
 impl Close {

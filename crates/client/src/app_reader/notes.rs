@@ -63,6 +63,16 @@ pub(super) fn letter_id(dead: NsId, ns: NsId) -> NsId {
     in_share_of(ns, format!("keelway letter {dead} {ns}"))
 }
 
+/// That of the note whose number is twice that of what the group is giving up in a namespace, and one more for a notice.
+pub(crate) fn given_up_id(ns: NsId) -> NsId {
+    in_share_of(ns, format!("keelway given up {ns}"))
+}
+
+/// Those of the notes with a bound on the time of a namespace's last data, and with that entry's number.
+pub(crate) fn dropped_ids(ns: NsId) -> [NsId; 2] {
+    ["time", "entry"].map(|what| in_share_of(ns, format!("keelway dropped {what} {ns}")))
+}
+
 fn in_share_of(ns: NsId, words: String) -> NsId {
     let mut id = id(words);
     id.0[31] = ns.0[31];

@@ -1,6 +1,6 @@
 //! One namespace's read within an app's.
 
-use super::close::Close;
+use super::close::{Close, DroppedData};
 use super::letters::DeadLetters;
 use super::listers::Listers;
 use super::notes;
@@ -10,7 +10,7 @@ use crate::{client::Client, reader::Reader};
 use keelway_format::{NsId, Seq, Time};
 use keelway_protocol::{Access, Answer, Cursor, Doubt, Question, Read, ReadError, Start};
 use std::future::poll_fn;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::{sync::Semaphore, time::Instant};
@@ -73,12 +73,17 @@ pub(super) struct Shared {
     listers: Arc<Listers>,
     revisits: Revisits,
     turns: Semaphore,
+    dropped_data: Mutex<DroppedData>,
 }
 
 impl Shared {
     pub fn new(client: Client, read: Read, listers: Arc<Listers>, rules: Rules) -> Arc<Self> {
         let (revisits, turns) = (Revisits::default(), Semaphore::new(OPENING.0));
-        Arc::new(Self { client, read, rules, listers, revisits, turns })
+        Arc::new(Self { client, read, rules, listers, revisits, turns, dropped_data: Mutex::default() })
+    }
+
+    pub fn dropped_data(&self) -> MutexGuard<'_, DroppedData> {
+        self.dropped_data.lock().expect("no holder panics")
     }
 
     async fn in_turn<F: Future>(&self, begin: impl FnOnce() -> F) -> F::Output {
@@ -401,7 +406,12 @@ impl Part {
 
     async fn survey(&self) -> Result<Close, ReadError> {
         let (Shared { client, rules, .. }, read) = (&*self.shared, self.read());
-        self.shared.in_turn(|| self.close.survey(client, &read, rules.closes.unwrap_or_default())).await
+        let close = self
+            .shared
+            .in_turn(|| self.close.survey(client, &read, rules.closes.unwrap_or_default()))
+            .await?;
+        self.shared.dropped_data().see(self.ns(), close);
+        Ok(close)
     }
 
     /// Whether a read that ends would give nothing. A head that anybody may ask for shows that, with no token to sign

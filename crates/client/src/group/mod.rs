@@ -5,6 +5,7 @@
 
 mod ledger;
 mod log;
+mod memos;
 mod places;
 mod record;
 mod seat;

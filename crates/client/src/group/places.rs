@@ -97,7 +97,10 @@ impl Client {
                  `pipe`, and start the workers again",
             ));
         }
-        for places in Vec::from_iter(checked.into_iter().flatten()).chunks(PLACES_PER_RECORD) {
+        let with_note = |place| ledger.going_on(&place, true).into_iter().chain([place]);
+        for places in
+            Vec::from_iter(checked.into_iter().flatten().flat_map(with_note)).chunks(PLACES_PER_RECORD)
+        {
             self.send(group.draft(self, &Record::Seek { places: places.into() })).await.saved()?;
         }
         Ok(())

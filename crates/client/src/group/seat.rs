@@ -4,14 +4,14 @@
 //! It changes its claim only between batches, so workers that stay alive never get the same entry.
 
 use super::{Claim, Group, GroupError, Shares, Tries};
-use super::{ledger::PLACES_PER_RECORD, log::Log, record::Record, sieve::Sieve};
+use super::{ledger::PLACES_PER_RECORD, log::Log, memos, record::Record, sieve::Sieve};
 use crate::app::{History, Rank};
-use crate::app_reader::{AppBatch, AppReader, Leeway, Turn, can_pass};
+use crate::app_reader::{AppBatch, AppReader, DroppedData, Leeway, Piece, Turn, can_pass};
 use crate::client::Client;
 use crate::places::Places;
 use keelway_format::{Action, Change, Hash, NsId, Refusal, Seq};
 use keelway_protocol::{Batch, Cursor, Doubt, Draft, Outcome, ReadError};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -20,6 +20,7 @@ const RENEWALS_PER_LEASE: u32 = 3;
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
 /// The log is cut back to a snapshot at most once in so many leases.
 const LEASES_PER_SNAPSHOT: u32 = 6;
+const UNKNOWN_ERROR: &str = "an earlier worker rejected it";
 
 pub(super) enum Ask {
     Next,
@@ -61,6 +62,8 @@ pub(super) struct Seat {
     sieve: Sieve,
     /// Whether the caller has put a batch back. No start then moves past a trim, which may have taken that batch.
     has_put_back: bool,
+    /// Why it has given something up in each namespace, until the group has gone past that.
+    errors: HashMap<NsId, String>,
     /// The places that are committed, and not in the log yet.
     unsaved: BTreeMap<NsId, Cursor>,
     /// Its first claim's entry.
@@ -99,6 +102,7 @@ impl Seat {
             in_hand: Vec::new(),
             sieve: Sieve::default(),
             has_put_back: false,
+            errors: HashMap::new(),
             unsaved: BTreeMap::new(),
             joined: None,
             claimed_at: 0,
@@ -170,7 +174,7 @@ impl Seat {
                 }
                 Some(Ask::Commit) => self.commit().await?,
                 Some(Ask::PutBack) => self.put_back(),
-                Some(Ask::Reject(error)) => self.reject(error),
+                Some(Ask::Reject(error)) => self.reject(error).await?,
                 Some(Ask::Flush(done)) => _ = done.send(()),
                 Some(Ask::Resume(own)) => self.resume(self.log.ledger.with_own(own, &self.reader.catalog)),
                 None => {}
@@ -190,7 +194,7 @@ impl Seat {
             given = self.reader.next_pieces(), if may_give => match given.transpose() {
                 Err(ReadError::Trimmed { .. }) => self.pass_catalogs_trim().await?,
                 Err(error) => return Err(error.into()),
-                Ok(Some(Ok(pieces))) => self.sieve.push(pieces),
+                Ok(Some(Ok(pieces))) => self.take_in(pieces),
                 // With no others to go on with, that is the worker's end.
                 Ok(Some(Err((_, error)))) if !(self.group.is_app || self.group.follow && can_pass(&error)) => {
                     return Err(error.into());
@@ -265,6 +269,10 @@ impl Seat {
             self.reader.catalog.listers.recall(ledger.places());
             let older = ledger.older().iter().filter(|_| !self.has_put_back);
             let leeways = older.map(|(ns, size)| (*ns, Leeway::Older(*size))).collect();
+            let places_with_closes = ledger.places().filter(|place| self.group.closes && !place.is_mark());
+            let dropped =
+                places_with_closes.filter_map(|place| Some((place.ns, ledger.dropped_data(place.ns)?)));
+            *self.reader.dropped_data() = DroppedData { known: dropped.collect(), unsaved: Vec::new() };
             self.reader.seek(claim.shares, places, leeways, ledger.doubted());
             // A caller may keep other groups' places with its own.
             self.reader.open_unlisted(|ns| ledger.place(ns).is_some());
@@ -293,11 +301,43 @@ impl Seat {
         }
     }
 
-    fn reject(&mut self, error: String) {
-        if !std::mem::take(&mut self.in_hand).is_empty() {
-            self.has_put_back = true;
-            self.sieve.reject().into_iter().for_each(|piece| self.reader.hold(piece, error.clone()));
+    async fn reject(&mut self, error: String) -> Result<(), GroupError> {
+        if std::mem::take(&mut self.in_hand).is_empty() {
+            return Ok(());
         }
+        self.has_put_back = true;
+        let Some(piece) = self.sieve.reject() else { return Ok(()) };
+        let is_last_try = self.group.dead_letter.is_some() && piece.tries + 1 >= self.group.tries;
+        if let Some(note) = memos::giving_up(&piece).filter(|_| is_last_try) {
+            self.unsaved.insert(note.ns, note);
+            self.save().await?;
+            // Its claim has ended, and another worker may have given the entry to its sink.
+            if self.log.ledger.claim(&self.worker) != self.serving.map(|(claim, _)| claim) {
+                return Ok(());
+            }
+            self.errors.insert(piece.ns(), error.clone());
+        }
+        self.reader.hold(piece, error);
+        Ok(())
+    }
+
+    /// What the group has given up goes back for its dead letter, and is given to no caller.
+    fn take_in(&mut self, pieces: Vec<Piece>) {
+        let (mut held, mut rest) = (HashSet::new(), Vec::new());
+        for mut piece in pieces {
+            if held.contains(&piece.ns()) {
+                continue;
+            } else if self.group.dead_letter.is_some() && self.log.ledger.has_given_up(&piece) {
+                held.insert(piece.ns());
+                piece.cuts().first().inspect(|cut| drop(piece.split_off(**cut)));
+                piece.tries = piece.tries.max(self.group.tries - 1);
+                let error = self.errors.get(&piece.ns()).map_or(UNKNOWN_ERROR, String::as_str);
+                self.reader.hold(piece, error.into());
+            } else {
+                rest.push(piece);
+            }
+        }
+        self.sieve.push(rest);
     }
 
     fn take_back(&mut self) {
@@ -315,7 +355,7 @@ impl Seat {
         let Some((Claim { fence, shares }, stage)) = self.serving else { return Ok(()) };
         self.store_listed(shares.covers(self.group.source)).await?;
         let as_of = if self.group.follow { 0 } else { self.claimed_at };
-        let mut unsaved = std::mem::take(&mut self.unsaved).into_values();
+        let mut unsaved = self.take_unsaved().into_iter();
         loop {
             let places = unsaved.by_ref().take(PLACES_PER_RECORD).collect();
             let is_last = unsaved.len() == 0;
@@ -326,6 +366,23 @@ impl Seat {
                 return Ok(());
             }
         }
+    }
+
+    /// The places that have moved, with the worker's own notes.
+    fn take_unsaved(&mut self) -> Vec<Cursor> {
+        let (moved, mut all) = (std::mem::take(&mut self.unsaved), Vec::new());
+        for place in moved.values().filter(|place| self.group.dead_letter.is_some() && !place.is_mark()) {
+            if let Some(note) =
+                self.log.ledger.going_on(place, false).filter(|note| !moved.contains_key(&note.ns))
+            {
+                self.errors.remove(&place.ns);
+                all.push(note);
+            }
+        }
+        let dropped = std::mem::take(&mut self.reader.dropped_data().unsaved);
+        let dropped = dropped.into_iter().flat_map(|(ns, stamp)| memos::dropped(ns, stamp));
+        // A place goes before the end of its note, in case only the first record is saved.
+        moved.into_values().chain(all).chain(dropped).collect()
     }
 
     /// Gives the group the notes of new listings. The worker that `moves_mark` also gives it a place in each of those

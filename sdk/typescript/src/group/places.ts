@@ -8,6 +8,7 @@ import { toHex } from "../format/hash.js";
 import { ReadError, saved } from "../outcome.js";
 import { type Claim, inRecords } from "./ledger.js";
 import type { GroupLog } from "./log.js";
+import { goingOn } from "./memos.js";
 
 /** How far a group is behind. */
 export interface Lag {
@@ -126,5 +127,7 @@ export async function seek(
     throw new TypeError(
       "this group's workers keep their own places: change them there, and start the workers again",
     );
-  for (const places of inRecords(checked.flat())) saved(await log.write({ op: "seek", places }));
+  const notes = [...given.keys()].flatMap((ns) => goingOn(log.ledger, ns)?.[1] ?? []);
+  for (const places of inRecords([...notes, ...checked.flat()]))
+    saved(await log.write({ op: "seek", places }));
 }

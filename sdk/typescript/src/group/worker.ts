@@ -5,15 +5,17 @@
 
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { beganId } from "../app-notes.js";
-import { type Notice, placesOf } from "../app-pieces.js";
+import { cutAt, cutsOf, type Notice, type Piece, placesOf } from "../app-pieces.js";
 import type { AppBatch, AppReader } from "../app-reader.js";
 import { bare, isError } from "../app-starts.js";
 import { settledBy } from "../clock.js";
+import type { Stamp } from "../closing-bounds.js";
 import { printPlace } from "../feed.js";
 import { ReadError } from "../outcome.js";
 import { parseCursor } from "../reader.js";
 import { type Claim, inRecords, shareOf } from "./ledger.js";
 import type { GroupLog } from "./log.js";
+import { dropped, droppedData, givingUp, goingOn, hasGivenUp } from "./memos.js";
 import type { GroupRecord } from "./record.js";
 import { Sieve } from "./sieve.js";
 import { type Patience, persist } from "./tries.js";
@@ -22,6 +24,7 @@ const RENEWALS_PER_LEASE = 3;
 const LEAST_PAUSE_MS = 50;
 const LEASES_PER_SNAPSHOT = 6;
 const ERROR_CHARS = 1000;
+const UNKNOWN_ERROR = "an earlier worker rejected it";
 
 export interface WorkerBatch extends AppBatch {
   /** The claim under which the worker got it. */
@@ -43,6 +46,10 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   private sieve = new Sieve();
   /** Why the caller has rejected the batch in hand. */
   private rejection: string | undefined;
+  /** Why it has given something up in each namespace, until the group has gone past that. */
+  private readonly errors = new Map<string, string>();
+  /** The bounds that surveys have found on the times of dropped data, and that are not in the log yet. */
+  private readonly stamps = new Map<string, Stamp>();
   /** Its first claim's entry. */
   private joined = Infinity;
   /** Its last claim's. */
@@ -68,7 +75,12 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     private readonly log: GroupLog,
     private readonly reader: AppReader,
     private readonly options: Patience & { leaseMs: number; places: OwnPlaces | undefined; closes: boolean },
-  ) {}
+  ) {
+    reader.droppedData = {
+      get: (ns) => droppedData(log.ledger, ns),
+      set: (ns, stamp) => droppedData(log.ledger, ns)?.time !== stamp.time && this.stamps.set(ns, stamp),
+    };
+  }
 
   /** The namespace that holds the group's claims and places. */
   get group(): string {
@@ -85,7 +97,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
         this.rejection = undefined;
         yield batch;
         if (this.rejection === undefined) await this.commit(cursors);
-        else this.sift(this.rejection);
+        else await this.sift(this.rejection);
       }
     } finally {
       await this.leave();
@@ -106,13 +118,37 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     this.reader.close();
   }
 
-  private sift(error: string): void {
+  private async sift(error: string): Promise<void> {
     const bad = this.sieve.reject();
-    if (bad && !this.options.isStopping) this.reader.hold(bad, error);
+    if (!bad || this.options.isStopping) return;
+    const note = (bad.tries ?? 0) + 1 >= (this.reader.lastTry ?? Infinity) && givingUp(bad);
+    if (note) {
+      this.unsaved.set(...note);
+      await this.save();
+      // Its claim has ended, and another worker may have given the entry to its sink.
+      if (this.log.ledger.workers.get(this.worker)?.fence !== this.serving?.claim.fence) return;
+      this.errors.set(bad.ns, error);
+    }
+    if (!this.options.isStopping) this.reader.hold(bad, error);
+  }
+
+  /** What the group has given up goes back for its dead letter, and is given to no caller. */
+  private takePieces(): Piece[] {
+    const [{ lastTry }, held] = [this.reader, new Set<string>()];
+    return this.reader.takePieces().filter((piece) => {
+      if (!held.has(piece.ns) && lastTry && hasGivenUp(this.log.ledger, piece)) {
+        const [cut] = cutsOf(piece);
+        const [write] = cut === undefined ? [piece] : cutAt(piece, cut);
+        const tries = Math.max(piece.tries ?? 0, lastTry - 1);
+        this.reader.hold({ ...write, tries }, this.errors.get(piece.ns) ?? UNKNOWN_ERROR);
+        held.add(piece.ns);
+      }
+      return !held.has(piece.ns);
+    });
   }
 
   private take(claim: Claim): WorkerBatch | undefined {
-    const pieces = this.sieve.next() ?? (this.sieve.push(this.reader.takePieces()), this.sieve.next());
+    const pieces = this.sieve.next() ?? (this.sieve.push(this.takePieces()), this.sieve.next());
     return (
       pieces && {
         entries: pieces.flatMap(({ entries }) => entries),
@@ -177,6 +213,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
 
   private async takeUp(claim: Claim): Promise<void> {
     this.unsaved.clear();
+    this.stamps.clear();
     this.sieve = new Sieve();
     this.serving = { claim, at: this.claimedAt, isDone: false };
     const [own, shares] = [claim.shares.length > 0 && this.options.places, new Set(claim.shares)];
@@ -246,16 +283,26 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     return mark ? [printPlace(catalog.ns, mark)] : [];
   }
 
+  /** The places that have moved, with the worker's own notes. A place goes before the end of its note. */
+  private takeUnsaved(): string[] {
+    const all = [...this.unsaved.values()];
+    for (const [ns, place] of parseCursor(this.reader.lastTry ? all.join("\n") : "", "the places")) {
+      const note = goingOn(this.log.ledger, ns, place.seq);
+      if (!note || place.isMark || this.unsaved.has(note[0])) continue;
+      this.errors.delete(ns);
+      all.push(note[1]);
+    }
+    for (const [ns, stamp] of this.stamps) all.push(...dropped(ns, stamp));
+    this.unsaved.clear();
+    this.stamps.clear();
+    return all;
+  }
+
   private async saveNow(): Promise<void> {
     const { worker, serving, log } = this;
     if (!serving) return;
     const [{ fence, shares }, { follow }] = [serving.claim, this.options];
-    const [cursors, isDone, as_of] = [
-      [...this.unsaved.values()],
-      follow || serving.isDone,
-      follow ? 0 : serving.at,
-    ];
-    this.unsaved.clear();
+    const [cursors, isDone, as_of] = [this.takeUnsaved(), follow || serving.isDone, follow ? 0 : serving.at];
     cursors.push(...(await this.storeListed(shares.includes(shareOf(this.reader.catalog.ns)), cursors)));
     const lists = inRecords(cursors);
     for (const places of lists)
