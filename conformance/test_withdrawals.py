@@ -116,6 +116,28 @@ def test_an_app_takes_a_role_back_in_old_and_new_lots(network: Network, connect:
     assert house.bids(BOB, lots[0]) == ["not_writer"]
 
 
+def test_a_lost_leave_of_a_catalog_is_not_repeated_for_its_app(network: Network, connect: Connect) -> None:
+    client = connect()
+    house = House(client)
+    assert house("grant", keys=[ALICE.public], roles=["writer"]) == {}
+    lot = house.lot("lot")
+    client.call("grant", house.catalog, keys=[ALICE.public])
+    client.call("set", house.catalog, settings={"withdrawals": True})
+    early = network.back_up(house.catalog)
+    assert client.call("give_up", house.catalog, ALICE)["outcome"] == "saved"
+    late = network.back_up(house.catalog)
+    network.recover(early)
+    for name in "plan", "plan.seed":
+        early.with_name(name).unlink()
+    client.call("resume", house.catalog, open=True)
+    network.recover(network.back_up(house.catalog), late)
+    for ns in house.catalog, lot:
+        client.call("resume", ns, open=True)
+    assert fate(client.write(house.catalog, b"bid", ALICE)) == NOT_WRITER
+    assert house("sync") == {}
+    assert client.write(lot, b"bid", ALICE)["outcome"] == "saved"
+
+
 def test_a_resumption_repeats_a_lost_withdrawal_once(network: Network, connect: Connect) -> None:
     def recover(*backups: Path) -> None:
         network.recover(*backups)

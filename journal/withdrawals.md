@@ -61,6 +61,6 @@ With the rule against old grants left out, 9 of 100 storms and 10 of 60 restores
 
 - A key that regains its rank makes its own unused invitations good again, until they expire.
 - A key that comes back by a grant no longer has a guest's limits.
-- A resumption repeats a withdrawal as the owner. So if a key's leaving of a catalog is lost, the repeat counts for the whole app. A grant that followed a lost withdrawal is lost too, like any other.
+- A resumption repeats a withdrawal as the owner, and [marks one that no owner signed](bugs/lost-leave-counts-for-app.md). A grant that followed a lost withdrawal is lost too, like any other.
 - If a recovery of a catalog loses only a grant that undid a withdrawal, the namespaces keep the role, as they do after any lost grant. A new `app withdraw` takes it.
 - Each new namespace of an app gets all its past withdrawals, since they keep old invitations out. As with bans, that is an item of its policy for each key.

@@ -161,8 +161,20 @@ pub enum Change {
 pub enum Original {
     /// The withdrawals in an app's catalog, up to this entry.
     App { app: NsId, era: crate::Era, seq: Seq },
-    /// The write with this hash, which a recovery left out.
+    /// The write with this hash, which a recovery left out. See also [`Original::lesser`].
     Lost { write: Hash },
+}
+
+impl Original {
+    /// For a lost write that no owner signed. Its hash ends in eight zeros, so that the owner who repeats it lends it no rank.
+    pub fn lesser(mut write: Hash) -> Self {
+        write.0[24..].fill(0);
+        Self::Lost { write }
+    }
+
+    pub fn is_lesser(self) -> bool {
+        matches!(self, Self::Lost { write } if self == Self::lesser(write))
+    }
 }
 
 impl Role {

@@ -2,7 +2,7 @@
 
 use crate::{Eras, Policy};
 use keelway_format::{
-    Action, Change, Entry, Grants, Hash, Original, Owners, PublicKey, Seq, Write, WriteId, limits,
+    Action, Change, Entry, Grants, Hash, Original, Owners, PublicKey, Seq, Signers, Write, WriteId, limits,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -54,16 +54,21 @@ pub fn repeats(lost: &[Write], entries: &[Entry]) -> Vec<Change> {
 
 /// A key may have been granted again since a withdrawal was repeated. So each repeat names its original, and is made once.
 fn withdrawals(lost: &[Write], entries: &[Entry], may_lose: impl Fn(&PublicKey) -> bool) -> Vec<Change> {
-    let originals = BTreeSet::from_iter(lost.iter().filter_map(original));
+    let originals = BTreeSet::from_iter(lost.iter().filter_map(original).map(stem));
+    let owners = entries.iter().map(|entry| &entry.write).chain(lost).filter_map(owners_named);
+    let owners = BTreeSet::from_iter(owners.flat_map(|owners| &owners.keys));
     let (mut done, mut changes) = (BTreeSet::new(), Vec::new());
     let kept = entries.iter().filter(|_| !originals.is_empty()).map(|entry| (&entry.write, false));
     for (write, is_lost) in kept.chain(lost.iter().map(|write| (write, true))) {
         if let [Change::Withdraw { roles, keys, .. }] = write.body.action.changes()
-            && let Some(hash) = original(write).filter(|hash| originals.contains(hash))
+            && let Some(hash) = original(write).filter(|hash| originals.contains(&stem(*hash)))
         {
-            let is_due = |key: &PublicKey| done.insert((hash, roles, *key)) && is_lost && may_lose(key);
-            let (keys, copy_of) =
-                (Vec::from_iter(keys.iter().copied().filter(is_due)), Some(Original::Lost { write: hash }));
+            let is_due = |key: &PublicKey| done.insert((stem(hash), roles, *key)) && is_lost && may_lose(key);
+            let is_lesser =
+                matches!(write.signers, Signers::Key(key, _) if !owners.contains(&key) || *keys == [key]);
+            let copy_of =
+                Some(if is_lesser { Original::lesser(hash) } else { Original::Lost { write: hash } });
+            let keys = Vec::from_iter(keys.iter().copied().filter(is_due));
             changes.extend((!keys.is_empty()).then(|| Change::Withdraw {
                 roles: roles.clone(),
                 keys,
@@ -72,6 +77,11 @@ fn withdrawals(lost: &[Write], entries: &[Entry], may_lose: impl Fn(&PublicKey) 
         }
     }
     changes
+}
+
+/// The part of a hash that every repeat keeps.
+fn stem(hash: Hash) -> [u8; 24] {
+    hash.short()
 }
 
 /// The hash of a withdrawal, or of the one that it repeats.
@@ -96,7 +106,11 @@ fn ended_oversights(lost: &[Write], entries: &[Entry]) -> Vec<Change> {
     apps.into_iter().filter_map(|app| policy.as_ref()?.end_of_oversight(app)).collect()
 }
 
-pub(crate) fn owners_in(Entry { write, .. }: &Entry) -> Option<&Owners> {
+pub(crate) fn owners_in(entry: &Entry) -> Option<&Owners> {
+    owners_named(&entry.write)
+}
+
+fn owners_named(write: &Write) -> Option<&Owners> {
     match (&write.body.action, write.body.action.changes()) {
         (Action::Create(first), _) => Some(&first.owners),
         (_, [Change::SetOwners(new) | Change::Recover(new)]) => Some(new),

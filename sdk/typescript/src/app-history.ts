@@ -36,6 +36,9 @@ interface Office {
   handedOn: Map<string, number>;
 }
 
+/** It ends the hash of a lost withdrawal that no owner signed, so that the owner who repeats it lends it no rank. */
+export const LESSER = "0".repeat(16);
+
 class Lists<T> extends Map<string, T[]> {
   of(key: string | undefined): T[] {
     return this.get(key ?? "") ?? [];
@@ -288,9 +291,10 @@ export class History {
       for (const key of change.keys) this.governors.add(key);
     } else if (change.kind === "withdraw") {
       this.lastWithdrawal = act.seq;
+      const rank = change.copyOf?.kind === "lost" && change.copyOf.write.endsWith(LESSER) ? 0 : act.rank;
       for (const key of change.keys) {
         for (const role of change.roles)
-          this.withdrawn.add(key, { ...act, ...this.place, role, copyOf: change.copyOf });
+          this.withdrawn.add(key, { ...act, ...this.place, rank, role, copyOf: change.copyOf });
         if (!change.roles.includes("admin")) continue;
         for (const { keys } of this.offices.values()) keys.delete(key);
         if (!this.everOwners.has(key) && this.governors.delete(key)) this.demoted.add(key);

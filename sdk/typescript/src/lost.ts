@@ -1,6 +1,6 @@
 /** What recoveries have left out and owners must repeat, which the stewards have put in the roster. */
 
-import { History } from "./app-history.js";
+import { History, LESSER } from "./app-history.js";
 import type { Client } from "./client.js";
 import { settledBy } from "./clock.js";
 import { bytes, decode, encode, hash, type Hash, list, struct, u32, type Value } from "./format/codec.js";
@@ -168,17 +168,17 @@ export function repeats(lost: Write[], entries: Entry[]): Change[] {
 /** A key may have been granted again since a withdrawal was repeated. So each repeat names its original, and is made once. */
 function withdrawals(lost: Write[], entries: Entry[], mayLose: (key: string) => boolean): Change[] {
   const done = new Set<string>();
+  const named = lost.map(changeOf).flatMap((change) => (change && "owners" in change ? change.owners : []));
+  const owners = new Set([...entries.flatMap(ownersIn), ...named].flatMap(({ keys }) => keys));
   const repeat = (write: Write): Change[] => {
     const change = changeOf(write);
     if (change?.kind !== "withdraw") return [];
-    const copyOf =
-      change.copyOf?.kind === "lost"
-        ? change.copyOf
-        : ({ kind: "lost", write: toHex(hashOf(write)) } as const);
+    const original = change.copyOf?.kind === "lost" ? change.copyOf.write : toHex(hashOf(write));
+    const [stem, { signers }] = [original.slice(0, -LESSER.length), write];
+    const isLesser = signers.kind === "key" && (!owners.has(signers.key) || same(change.keys, [signers.key]));
+    const copyOf = { kind: "lost", write: isLesser ? stem + LESSER : original } as const;
     const isNew = (name: string) => !done.has(name) && done.add(name);
-    const keys = change.keys.filter(
-      (key) => isNew(`${copyOf.write} ${change.roles.join()} ${key}`) && mayLose(key),
-    );
+    const keys = change.keys.filter((key) => isNew(`${stem} ${change.roles.join()} ${key}`) && mayLose(key));
     return keys.length > 0 ? [{ ...change, keys, copyOf }] : [];
   };
   if (lost.some((write) => changeOf(write)?.kind === "withdraw"))

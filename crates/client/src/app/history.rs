@@ -159,6 +159,7 @@ impl History {
                     }
                     &Change::Withdraw { ref roles, ref keys, copy_of } => {
                         let place = (policy.as_ref()?.era(), seq);
+                        let rank = if copy_of.is_some_and(Original::is_lesser) { Rank::None } else { rank };
                         let all = roles.iter().map(|&role| Withdrawn { place, role, issuer, rank, copy_of });
                         keys.iter().for_each(|key| withdrawn.entry(*key).or_default().extend(all.clone()));
                         last_withdrawal = seq;
