@@ -191,12 +191,9 @@ impl Client {
         };
         let may_sweep = !changes.is_alone && self.may_need_sweep(ns, key.public(), &changes);
         let sweep = may_sweep.then(|| (key.clone(), changes.clone()));
-        let done = Box::new(move |written: Written| match sweep.filter(|_| written.saved().is_ok()) {
+        let done = Box::new(move |written: Written| match sweep {
             None => finish(client, written),
-            Some((key, changes)) => drop(tokio::spawn(async move {
-                let written = client.sweep_after(ns, &key, &changes, written).await;
-                finish(client, written);
-            })),
+            Some(owed) => client.sweep_if_saved(ns, owed, written, finish),
         });
         let sending = Sending { client: self.clone(), ns, key, changes, question: None, done };
         if sending.last() == 0 { sending.send(0) } else { sending.ask() }

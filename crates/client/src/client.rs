@@ -1,5 +1,6 @@
 //! The handle that applications hold.
 
+use crate::app::OwedSweep;
 use crate::changes::Changes;
 use crate::dial::NodeUrl;
 use crate::driver::{Callback, Driver, Listener, Message, Status};
@@ -12,14 +13,15 @@ use bytes::Bytes;
 use futures::FutureExt;
 use keelway_format::wire::Location;
 use keelway_format::{
-    Action, Certified, Change, Era, FirstPolicy, Grants, Head, NodeInfo, NsId, PolicyPage, PublicKey, Role,
-    SecretKey, Setting, Time, Write,
+    Action, Certified, Change, Era, FirstPolicy, Grants, Hash, Head, NodeInfo, NsId, PolicyPage, PublicKey,
+    Role, SecretKey, Setting, Time, Write,
 };
 use keelway_log::{PolicyTrail, audit};
 use keelway_protocol::{
     Access, Answer, Command, Doubt, Draft, Fault, GatheredId, Id, Outcome, Question, Read, ReadError, Trust,
     Tuning, Written,
 };
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -51,6 +53,8 @@ struct Shared {
     writers: Writers,
     /// Changes of policy, whose later entries the connection's task does not know of yet.
     changes: Mutex<Tally>,
+    /// By the hash of the write that must be saved first, the latest first.
+    owed_sweeps: Mutex<VecDeque<(Hash, OwedSweep)>>,
     recent: Mutex<Recent>,
 }
 
@@ -111,6 +115,7 @@ impl Client {
                 last_id,
                 writers,
                 changes,
+                owed_sweeps: Mutex::default(),
                 recent: Mutex::default(),
             }),
             timeout,
@@ -226,6 +231,10 @@ impl Client {
         self.shared.changes.lock().expect("no holder of this lock panics")
     }
 
+    pub(crate) fn owed_sweeps(&self) -> MutexGuard<'_, VecDeque<(Hash, OwedSweep)>> {
+        self.shared.owed_sweeps.lock().expect("no holder of this lock panics")
+    }
+
     pub(crate) fn tuning(&self) -> &Tuning {
         &self.shared.tuning
     }
@@ -303,7 +312,8 @@ impl Client {
         pending
     }
 
-    /// Sends a write that is already signed. Submitting one again gives its first outcome.
+    /// Sends a write that is already signed. Submitting one again gives its first outcome. A change in an app's catalog
+    /// reaches its namespaces only if it comes from the outcome of this client's own call, which had the key.
     pub fn submit(&self, write: Write) -> Pending {
         let (pending, done) = Pending::new();
         self.submit_with(write, done);
@@ -327,7 +337,13 @@ impl Client {
 
     /// As [`Client::submit`]. `done` runs once, on the connection's task, and must not block.
     pub fn submit_with(&self, write: Write, done: impl FnOnce(Written) + Send + 'static) {
-        self.start_write(Command::Submit { write, timeout: self.timeout }, done);
+        let Some(owed) = self.owed_sweep(&write) else {
+            return self.start_write(Command::Submit { write, timeout: self.timeout }, done);
+        };
+        let (client, ns) = (self.clone(), write.body.ns);
+        self.start_write(Command::Submit { write, timeout: self.timeout }, move |written| {
+            client.sweep_if_saved(ns, owed, written, |_, written| done(written))
+        });
     }
 
     /// An ordered, pipelined writer.

@@ -8,12 +8,17 @@ use super::{App, AppError, Listing, Rank, Rights, saved};
 use crate::{Changes, Client};
 use futures::{StreamExt, TryStreamExt};
 use keelway_format::limits::ASKS_FOR_CATALOG;
-use keelway_format::{Change, Entry, NotYet, NsId, PublicKey, SecretKey, Setting};
+use keelway_format::{Change, Entry, NotYet, NsId, PublicKey, SecretKey, Setting, Write};
 use keelway_protocol::{Outcome, ReadError, Written};
-use std::future::ready;
+use std::{future::ready, sync::Arc};
 
 /// How many data entries are searched for a listing, so that a ban does not read the whole of a long log.
 const SEARCHED_FOR_A_LISTING: usize = 1000;
+
+/// How many calls that had no final outcome a client can still sweep for.
+const OWED_SWEEPS: usize = 1024;
+
+pub(crate) type OwedSweep = (Arc<SecretKey>, Changes);
 
 impl Rights {
     /// Whether a change that has just been saved in the catalog is one that its namespaces copy.
@@ -110,14 +115,44 @@ impl Client {
         Ok(is_due.then_some(app))
     }
 
-    /// The outcome of saved changes, once they have also reached the namespaces that `ns` lists, if any.
-    pub(crate) async fn sweep_after(
-        &self,
+    /// Finishes a call whose changes may need a sweep. Until that has ended well, it keeps the key for a
+    /// [`submit`](Client::submit) of the outcome's bytes.
+    pub(crate) fn sweep_if_saved(
+        self,
         ns: NsId,
-        key: &SecretKey,
-        changes: &Changes,
-        saved: Written,
-    ) -> Written {
+        owed: OwedSweep,
+        written: Written,
+        finish: impl FnOnce(Self, Written) + Send + 'static,
+    ) {
+        let (key, changes) = owed.clone();
+        let finish = move |client: Self, written: Written| {
+            if let Some(write) = &written.write {
+                let mut all = client.owed_sweeps();
+                all.retain(|(hash, _)| *hash != write.hash());
+                if matches!(written.outcome, Outcome::Unknown(_) | Outcome::NotYet(_)) {
+                    all.truncate(OWED_SWEEPS - 1);
+                    all.push_front((write.hash(), owed));
+                }
+            }
+            finish(client, written);
+        };
+        if written.saved().is_err() {
+            return finish(self, written);
+        }
+        tokio::spawn(async move {
+            let written = self.sweep_after(ns, &key, &changes, written).await;
+            finish(self, written);
+        });
+    }
+
+    /// What an earlier call still owes once these bytes are saved.
+    pub(crate) fn owed_sweep(&self, write: &Write) -> Option<OwedSweep> {
+        let hash = (!write.body.action.changes().is_empty()).then(|| write.hash())?;
+        self.owed_sweeps().iter().find(|(of, _)| *of == hash).map(|(_, owed)| owed.clone())
+    }
+
+    /// The outcome of saved changes, once they have also reached the namespaces that `ns` lists, if any.
+    async fn sweep_after(&self, ns: NsId, key: &SecretKey, changes: &Changes, saved: Written) -> Written {
         let swept = match self.app_to_sync(ns, key, changes).await {
             Ok(Some(app)) => app.sync().await,
             other => other.map(drop),

@@ -23,6 +23,7 @@ mod withdrawals;
 pub use handover::Handover;
 pub(crate) use listing::CatalogOwners;
 pub use listing::{Listed, Listing};
+pub(crate) use marks::OwedSweep;
 pub use rights::AppChange;
 pub use sweep::{Skip, Sweep, Swept};
 

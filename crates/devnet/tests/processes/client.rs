@@ -184,3 +184,20 @@ async fn tls_and_the_network_id_are_checked() {
     let options = Options { tls: Some(Arc::new(tls)), ..Options::new([url], net.devnet.network()) };
     net.room(&Client::connect_with(options).await.unwrap()).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_catalogs_ban_that_is_retried_by_its_bytes_reaches_the_lots() {
+    let net = Net::start(3);
+    let (client, cheat) = (net.client(0).await, new_key());
+    let catalog = net.room(&client).await;
+    let lot = client.app(catalog, &net.owner).create("lot").await.unwrap();
+    client.grant(lot, &net.owner, Role::Writer, &[cheat.public()]).await.saved().unwrap();
+    let last = client.write(catalog, &net.owner, "a note").await.saved().unwrap();
+    let ban = Changes::new(vec![Change::Revoke { keys: vec![cheat.public()], grants: Grants::Stand }]);
+    let early =
+        client.change_all(catalog, &Arc::new(net.owner.clone()), &ban.expecting(Some(last + 2))).await;
+    assert!(matches!(early.outcome, Outcome::NotYet(NotYet::SeqAhead { .. })));
+    client.write(catalog, &net.owner, "another").await.saved().unwrap();
+    assert_eq!(client.submit(early.write.unwrap()).await.saved(), Ok(last + 2));
+    assert!(client.write(lot, &cheat, "a bid").await.saved().is_err());
+}
