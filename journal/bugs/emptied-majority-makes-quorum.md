@@ -11,4 +11,4 @@ Unmarked images of a majority are a limit where nothing shows them. Here somethi
 
 Empty members are counted apart from copies. A first member that the courier never reached is rightly empty, and may sit beside one known copy. A joint charter is left out, since its new half may not have committed anything.
 
-The tests are `nor_are_two_images_from_before_their_seats_and_such_a_member`, with and without the rule, and the seed. The committee's model has the rule too, and can still elect in each of its searches.
+The tests are `nor_are_two_images_from_before_their_seats_and_such_a_member`, with and without the rule, and the seed. The committee's model has the rule too, and can still elect in each of its searches. Two older scripts stage two emptied members for other ends, and now switch this rule off.
