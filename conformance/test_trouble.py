@@ -262,16 +262,16 @@ def test_runs_that_end_are_told_a_soft_close_whose_last_bid_has_aged_out(
 ) -> None:
     client = connect()
     [lot], house = create_lots(network, 1), client.create("house")
-    client.call("set", lot, settings={"close_at": round(time.time() * 1000) + 4000, "extend_ms": 8000})
-    last = client.write(lot, b"bid")["seq"]
-    cursors = work(client, house, **own)["cursors"]
-    client.call("set", lot, settings={"max_age_ms": 1000})
+    client.call("set", lot, settings={"close_at": round(time.time() * 1000) + 5000, "extend_ms": 6000})
+    client.write(lot, b"bid")
+    last = client.call("set", lot, settings={"max_age_ms": 1000})["seq"]
     while network.payloads(lot):
         time.sleep(0.2)
+    cursors = work(client, house, skip_trimmed=True, **own)["cursors"]
     own = own and {"places": cursors}
     while not (notices := work(client, house, closes=True, **own)["notices"]):
         time.sleep(0.5)
-    assert [(one["kind"], one["seq"] >= last) for one in notices] == [("closed", True)]
+    assert [(one["kind"], one["seq"], one.get("time")) for one in notices] == [("closed", last, None)]
     assert client.write(lot, b"late")["outcome"] == "refused"
 
 
