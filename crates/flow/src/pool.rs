@@ -128,7 +128,8 @@ impl<Sender: Eq + Hash> Pool<Sender> {
         }
     }
 
-    fn in_use(&self, bounds: Bounds) -> usize {
+    /// About what all senders together may have outstanding.
+    pub fn in_use(&self, bounds: Bounds) -> usize {
         self.bytes.unwrap_or(bounds.most_bytes).min(2 * self.total)
     }
 

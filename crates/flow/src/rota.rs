@@ -38,6 +38,11 @@ impl<K: Copy + Eq + Hash, V> Rota<K, V> {
         self.members.get_mut(key)
     }
 
+    /// In no fixed order.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.members.iter()
+    }
+
     pub fn len(&self) -> usize {
         self.order.len()
     }

@@ -4,6 +4,8 @@
 //! namespace's in their order of arrival, and the namespaces take turns as answers free the credit. A namespace with
 //! nothing outstanding may overdraw by one write, so a quiet one never waits for a busy neighbour.
 //!
+//! An overloaded namespace has a [`Share`] instead, which goes by its backlog here. It then uses none of the credit.
+//!
 //! Large writes also wait for each other. So little stands in front of a small write on the link, and no burst can
 //! overflow the link and break it.
 
@@ -13,8 +15,9 @@ use foldhash::HashMap;
 use keelway_format::wire::Reply;
 use keelway_format::{NsId, Prefix};
 use keelway_marks::{mark, rule};
-use keelway_peer::Session;
+use keelway_peer::{Claim, LEAST_PART_DIVISOR, SHARED_NAMESPACES, Session, Share};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 /// The checked writes of one namespace that wait at the gateway.
 #[derive(Clone, Copy)]
@@ -26,22 +29,42 @@ pub struct Stock {
 
 /// A stock need only last until the next writes are checked.
 const MOST_STOCK_BYTES: usize = 4 << 20;
+/// Shares outlast a change of leader, since every gateway with a backlog would otherwise send a whole credit at once.
+const SHARES_LAST: Duration = Duration::from_secs(2);
 
 /// One namespace's writes.
 #[derive(Default)]
 struct Line {
-    outstanding: usize,
+    outstanding_bytes: usize,
     /// By order of arrival, each with its bytes.
     held: BTreeMap<u64, (Call, usize)>,
     /// Of those, and of the writes that have no member to go to.
     held_bytes: usize,
+    /// Of the writes that waited for their checks behind those, at the last claim.
+    unchecked_bytes: usize,
     /// Whether it waits for a turn.
     is_listed: bool,
 }
 
 impl Line {
     fn is_spent(&self) -> bool {
-        self.outstanding == 0 && self.held_bytes == 0 && !self.is_listed
+        self.outstanding_bytes == 0 && self.held_bytes == 0 && !self.is_listed
+    }
+
+    fn claim(&self, ns: NsId, trip: Duration) -> Claim {
+        let unchecked_bytes = if self.held_bytes > 0 { self.unchecked_bytes } else { 0 };
+        let open_bytes = u32::try_from(self.outstanding_bytes + self.held_bytes + unchecked_bytes);
+        let trip_us = u32::try_from(trip.as_micros());
+        Claim { ns, open_bytes: open_bytes.unwrap_or(u32::MAX), trip_us: trip_us.unwrap_or(u32::MAX) }
+    }
+
+    /// What its share lets it have outstanding. That is at least one write.
+    fn window(&self, share: &Share, trip: Duration) -> usize {
+        share.window(&self.claim(share.ns, trip)).max(1)
+    }
+
+    fn next_is_large(&self, limits: &Limits) -> bool {
+        self.held.values().next().is_some_and(|(_, bytes)| large(*bytes, limits) > 0)
     }
 }
 
@@ -56,6 +79,11 @@ pub(crate) struct Credit {
     /// The lines that wait for credit, and those that wait for earlier large writes.
     turns: VecDeque<NsId>,
     large_turns: VecDeque<NsId>,
+    /// A line that has a share is in those only for a large write that the share has room for.
+    shares: Vec<Share>,
+    shares_until: Duration,
+    /// A running mean of the time from a write's leaving to its answer.
+    trip: Duration,
 }
 
 fn large(bytes: usize, limits: &Limits) -> usize {
@@ -73,17 +101,83 @@ impl Credit {
 
     pub fn holds_any(&self) -> bool {
         !(self.turns.is_empty() && self.large_turns.is_empty())
+            || self.shared_lines().any(|(_, line)| !line.held.is_empty())
+    }
+
+    fn share_of(&self, ns: NsId) -> Option<Share> {
+        self.shares.iter().find(|share| share.ns == ns).copied()
+    }
+
+    fn shared_lines(&self) -> impl Iterator<Item = (&Share, &Line)> {
+        self.shares.iter().filter_map(|share| Some((share, self.lines.get(&share.ns)?)))
+    }
+
+    fn has_credit(&self, limits: &Limits) -> bool {
+        let shared_bytes: usize = self.shared_lines().map(|(_, line)| line.outstanding_bytes).sum();
+        self.spent_bytes < self.bytes(limits) + shared_bytes
+    }
+
+    pub fn time_trip(&mut self, took: Duration) {
+        let (known, took) = (self.trip.as_micros() as u64, took.as_micros() as u64);
+        self.trip = Duration::from_micros(if known == 0 { took } else { (15 * known + took) / 16 });
+    }
+
+    /// Replaces the shares.
+    pub fn share(&mut self, shares: &[Share], now: Duration) {
+        let shares = Vec::from_iter(shares.iter().take(SHARED_NAMESPACES).copied());
+        for Share { ns, .. } in std::mem::replace(&mut self.shares, shares) {
+            if self.share_of(ns).is_none() && self.lines.get(&ns).is_some_and(|line| !line.held.is_empty()) {
+                self.list(ns);
+            }
+        }
+        self.shares_until = now + SHARES_LAST;
+    }
+
+    fn drop_old_shares(&mut self, now: Duration) {
+        if !self.shares.is_empty() && self.shares_until <= now {
+            self.share(&[], now);
+        }
+    }
+
+    fn list(&mut self, ns: NsId) {
+        let line = self.lines.get_mut(&ns).expect("a line stays while it has writes");
+        self.turns.extend((!std::mem::replace(&mut line.is_listed, true)).then_some(ns));
+    }
+
+    /// The claims of the longest lines that hold writes, and the next write of the first of them.
+    pub fn claims(
+        &mut self,
+        unchecked_bytes: impl Fn(NsId) -> usize,
+        now: Duration,
+    ) -> (Vec<Claim>, Option<Call>) {
+        self.drop_old_shares(now);
+        let mut claims = Vec::new();
+        for (ns, line) in self.lines.iter_mut().filter(|(_, line)| !line.held.is_empty()) {
+            line.unchecked_bytes = unchecked_bytes(*ns);
+            claims.push(line.claim(*ns, self.trip));
+        }
+        let all: usize = claims.iter().map(|claim| claim.open_bytes as usize).sum();
+        let is_shared = |claim: &Claim| self.share_of(claim.ns).is_some();
+        claims.retain(|claim| is_shared(claim) || claim.open_bytes as usize * LEAST_PART_DIVISOR >= all);
+        claims.sort_unstable_by_key(|claim| (!is_shared(claim), u32::MAX - claim.open_bytes, claim.ns));
+        claims.truncate(SHARED_NAMESPACES);
+        let next = claims.first().and_then(|claim| Some(self.lines[&claim.ns].held.values().next()?.0));
+        (claims, next)
     }
 
     /// Decides whether a write goes now.
-    pub fn enter(&mut self, open: &Open, limits: &Limits) -> Way {
+    pub fn enter(&mut self, open: &Open, limits: &Limits, now: Duration) -> Way {
+        self.drop_old_shares(now);
         let (ns, bytes, credit) = (open.ask.ns(), open.ask.bytes, self.bytes(limits));
+        let (share, has_credit) = (self.share_of(ns), self.turns.is_empty() && self.has_credit(limits));
         let line = self.lines.entry(ns).or_default();
         let is_large = large(bytes, limits) > 0;
         let is_next = line.held.is_empty()
             && !(is_large && (self.large_bytes >= limits.large_out_bytes || !self.large_turns.is_empty()));
-        let may_overdraw = line.outstanding == 0 && !is_large;
-        let way = if is_next && self.turns.is_empty() && self.spent_bytes < credit {
+        let may_overdraw = line.outstanding_bytes == 0 && !is_large;
+        let has_room =
+            share.map_or(has_credit, |share| line.outstanding_bytes < line.window(&share, self.trip));
+        let way = if is_next && has_room {
             self.spent_bytes += bytes;
             Way::OnCredit
         } else if is_next && may_overdraw && self.overdrawn_bytes < credit.min(limits.first_credit_bytes) {
@@ -93,10 +187,12 @@ impl Credit {
             mark("core.write_held");
             line.held.insert(open.order, (open.call(), bytes));
             line.held_bytes += bytes;
-            self.turns.extend((!std::mem::replace(&mut line.is_listed, true)).then_some(ns));
+            if share.is_none() {
+                self.list(ns);
+            }
             return Way::Held;
         };
-        line.outstanding += 1;
+        line.outstanding_bytes += bytes;
         self.large_bytes += large(bytes, limits);
         way
     }
@@ -115,7 +211,7 @@ impl Credit {
             line.held.remove(&open.order);
             line.held_bytes -= bytes;
         } else {
-            line.outstanding -= 1;
+            line.outstanding_bytes -= bytes;
             self.large_bytes -= large(bytes, limits);
             *(if open.way == Way::Overdrawn { &mut self.overdrawn_bytes } else { &mut self.spent_bytes }) -=
                 bytes;
@@ -127,26 +223,38 @@ impl Credit {
 
     /// The next held write that there is credit for. The caller sends it, as [`Way::OnCredit`].
     pub fn release(&mut self, limits: &Limits) -> Option<Call> {
-        while self.spent_bytes < self.bytes(limits) {
+        let is_due = |(share, line): &(&Share, &Line)| {
+            !line.held.is_empty()
+                && line.outstanding_bytes < line.window(share, self.trip)
+                && !(line.is_listed && line.next_is_large(limits))
+        };
+        let due =
+            self.shared_lines().find(is_due).map(|(share, line)| (share.ns, line.next_is_large(limits)));
+        match due {
+            Some((ns, false)) => return self.take_next(ns, limits),
+            Some((ns, true)) => {
+                self.list(ns);
+                return self.release(limits);
+            }
+            None => {}
+        }
+        while self.has_credit(limits) {
             let has_room = self.large_bytes < limits.large_out_bytes;
             let (ns, has_waited) = match self.large_turns.pop_front_if(|_| has_room) {
                 Some(ns) => (ns, true),
                 None => (self.turns.pop_front()?, false),
             };
-            let line = self.lines.get_mut(&ns).expect("a line stays while it is listed");
-            let is_large = line.held.values().next().is_some_and(|(_, bytes)| large(*bytes, limits) > 0);
+            let is_large = self.lines[&ns].next_is_large(limits);
             if is_large && !has_waited && !(has_room && self.large_turns.is_empty()) {
                 self.large_turns.push_back(ns);
                 continue;
             }
-            let next = line.held.pop_first();
-            line.is_listed = !line.held.is_empty();
+            let (is_shared, next) = (self.share_of(ns).is_some(), self.take_next(ns, limits));
+            let line = self.lines.get_mut(&ns).expect("a line stays while it is listed");
+            line.is_listed = !(line.held.is_empty() || is_shared);
             self.turns.extend(line.is_listed.then_some(ns));
-            if let Some((_, (call, bytes))) = next {
-                (line.outstanding, line.held_bytes) = (line.outstanding + 1, line.held_bytes - bytes);
-                (self.spent_bytes, self.large_bytes) =
-                    (self.spent_bytes + bytes, self.large_bytes + large(bytes, limits));
-                return Some(call);
+            if next.is_some() {
+                return next;
             }
             if line.is_spent() {
                 self.lines.remove(&ns);
@@ -155,13 +263,24 @@ impl Credit {
         None
     }
 
+    fn take_next(&mut self, ns: NsId, limits: &Limits) -> Option<Call> {
+        let line = self.lines.get_mut(&ns)?;
+        let (_, (call, bytes)) = line.held.pop_first()?;
+        (line.outstanding_bytes, line.held_bytes) = (line.outstanding_bytes + bytes, line.held_bytes - bytes);
+        (self.spent_bytes, self.large_bytes) =
+            (self.spent_bytes + bytes, self.large_bytes + large(bytes, limits));
+        Some(call)
+    }
+
     /// The namespaces that take turns share a stock as large as the credit, which is all that can leave at once.
+    /// One that has a share has a stock as large as that.
     pub fn stock(&self, ns: NsId, limits: &Limits) -> Stock {
-        let all_bytes = MOST_STOCK_BYTES.min(self.bytes(limits));
-        Stock {
-            bytes: self.lines.get(&ns).map_or(0, |line| line.held_bytes),
-            ample_bytes: all_bytes.div_ceil(self.turns.len().max(1)),
-        }
+        let line = self.lines.get(&ns);
+        let ample_bytes = match line.zip(self.share_of(ns)) {
+            Some((line, share)) => MOST_STOCK_BYTES.min(line.window(&share, self.trip)),
+            None => MOST_STOCK_BYTES.min(self.bytes(limits)).div_ceil(self.turns.len().max(1)),
+        };
+        Stock { bytes: line.map_or(0, |line| line.held_bytes), ample_bytes }
     }
 }
 

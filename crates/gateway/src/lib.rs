@@ -7,7 +7,8 @@
 //! - `sessions` holds the open requests, within their limits, and `abandoned` those that nobody waits for any more.
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
-//! - `credit` keeps a crowd of writes from swamping a leader, and `barred` slows keys that have no right to write.
+//! - `credit` keeps a crowd of writes from swamping a leader, and `claims` gets its backlog here a share of that.
+//! - `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
 //! - `streams` keeps those pages in order and with no gap, across any change of relay, member or leader.
 //! - `returns` takes a reader that comes back to its cursor.
@@ -19,6 +20,7 @@ mod api;
 mod arrears;
 mod barred;
 mod canaries;
+mod claims;
 mod credit;
 mod digest;
 mod fills;
@@ -97,6 +99,8 @@ pub struct Gateway {
     routes: Routes,
     /// The routes that may be holding writes.
     holding: BTreeSet<Prefix>,
+    /// When they may next claim more credit.
+    claim_at: Option<Duration>,
     parked: usize,
     /// The namespaces whose stocks may have shrunk.
     eased: Vec<NsId>,
@@ -125,6 +129,7 @@ impl Gateway {
             bequests: Default::default(),
             routes,
             holding,
+            claim_at: None,
             parked: 0,
             eased: Vec::new(),
             follows,
@@ -328,6 +333,7 @@ impl Gateway {
                 self.on_terms(from, ns, terms, (key, resumes, floor), cx)
             }
             ToGateway::Resent { ns, had, end } => self.on_resent(from, ns, had, end, cx),
+            ToGateway::Shares { committee, shares } => self.on_shares((committee, from), &shares, cx),
             ToGateway::Pulse(page) => self.on_pulse(from, &page, cx),
             ToGateway::Grown(sizes) => self.witnesses.hear(from, sizes, cx.now),
             ToGateway::Relayed { page, terms, seal } => self.on_relayed(from, &page, terms, seal, cx),
@@ -484,7 +490,7 @@ impl Gateway {
         }
         let instead = open.arrears.as_ref().and_then(|arrears| arrears.query());
         open.way = match open.ask.what {
-            What::Write(_) if !open.has_pass => route.credit.enter(open, &self.limits),
+            What::Write(_) if !open.has_pass => route.credit.enter(open, &self.limits, cx.now),
             What::Query(_) if open.follower().is_some() && instead.is_none() => self.follows.join_crowd(open),
             _ => Way::Direct,
         };
@@ -656,6 +662,7 @@ impl Gateway {
             if let Some(sent_at) = open.sent_at {
                 self.out.trace.ended(Stage::GatewayHeld, open.ask.came_at, sent_at);
                 self.out.trace.ended(Stage::GatewayAsked, sent_at, cx.now);
+                route.credit.time_trip(cx.now - sent_at);
             }
             if route.pace.is_some() && matches!(answer, Answer::Verdict(Verdict::Saved(_))) {
                 self.goodwill.earn(call.0);

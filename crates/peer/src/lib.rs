@@ -8,6 +8,7 @@ mod ask;
 mod changes;
 mod message;
 mod packing;
+mod shares;
 
 pub use ask::{Ask, Asker, OVERHEAD_BYTES, Question, Session, What, request_bytes};
 pub use changes::{is_long_list, is_revocation, may_be_urgent};
@@ -16,3 +17,4 @@ pub use message::{
     ToMember,
 };
 pub use packing::{Packer, Unpacker};
+pub use shares::{CLAIM_EVERY, Claim, LEAST_PART_DIVISOR, SHARED_NAMESPACES, Share};

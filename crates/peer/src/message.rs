@@ -1,6 +1,6 @@
 //! The messages, each with who may send it.
 
-use crate::Session;
+use crate::{Claim, Session, Share};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::wire::{Judged, Reply, Request, Tag};
 use keelway_format::{
@@ -95,6 +95,11 @@ pub enum ToMember {
         ns: NsId,
         had: Option<Seq>,
     },
+    /// The sender holds these namespaces' writes back for want of credit. Answered by [`ToGateway::Shares`].
+    Claims {
+        committee: Prefix,
+        claims: Vec<Claim>,
+    },
 }
 
 /// What a gateway must know of a namespace's policy and time, as of one head.
@@ -180,4 +185,7 @@ pub enum ToGateway {
     /// From a member: it has sent all that it will of the entries after `had`. `end` is an empty page at its head, if the
     /// gateway is still subscribed.
     Resent { ns: NsId, had: Seq, end: Option<Arc<Page>> },
+
+    /// From a member: these namespaces are overloaded, and no others.
+    Shares { committee: Prefix, shares: Vec<Share> },
 }

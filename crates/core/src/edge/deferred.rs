@@ -1,9 +1,9 @@
 //! The backlog: writes that wait for a committee, before their signatures are checked.
 //!
 //! Once the gateway has an ample stock of a namespace's checked writes, the rest wait here, where a write costs a copy
-//! in and a copy out. They are checked as the stock runs low: in large groups, and at the leader's pace. The
-//! connections take turns, and each keeps its own order. So one that floods delays the others by a turn, not by its
-//! whole line.
+//! in and a copy out. They are checked as the stock runs low: in large groups, and at the leader's pace. Each
+//! connection keeps its own order. Most turns go to the one whose write is oldest, so an overload delays all about
+//! alike. The others go round, so a connection that sends little does not wait behind another's flood.
 //!
 //! If a client gives up and sends again, its oldest write is always about to be given up, and no answer would come in
 //! time. So a write is **doomed** while it has waited about as long as its connection's last cancelled one did. A line
@@ -13,12 +13,16 @@ use foldhash::HashMap;
 use keelway_flow::Rota;
 use keelway_format::wire::Tag;
 use keelway_format::{NsId, Order, Write};
+use keelway_marks::rule;
 use keelway_peer::Session;
-use std::collections::{BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 /// A connection's writes of one turn share a proof and a packet.
 const TURN_BYTES: usize = 4 << 10;
+/// One turn in so many goes round, whatever the ages.
+const TURNS_PER_ROUND_TURN: usize = 4;
 
 pub(crate) struct Waiting {
     pub tag: Tag,
@@ -61,6 +65,18 @@ impl Sender {
         [line.front(), line.back()].iter().all(|end| end.is_some_and(|write| self.is_doomed(write, now)))
     }
 
+    fn goes_from_end(&self, line: &Line, now: Duration) -> bool {
+        line.front().is_some_and(|first| self.is_doomed(first, now))
+            && line
+                .back()
+                .is_some_and(|last| last.write.body.order == Order::Free && !self.is_doomed(last, now))
+    }
+
+    /// When the write came that the line's next turn begins with.
+    fn next_came_at(&self, line: &Line, now: Duration) -> Option<Duration> {
+        Some(if self.goes_from_end(line, now) { line.back() } else { line.front() }?.came_at)
+    }
+
     fn cancelled_at(&self, write: &Waiting) -> Option<Duration> {
         self.cancelled.get(&write.tag).filter(|(_, count)| write.number <= *count).map(|(at, _)| *at)
     }
@@ -68,11 +84,16 @@ impl Sender {
 
 type Line = VecDeque<Waiting>;
 
-/// One namespace's backlog. A connection has writes in only one of the two rotas.
+/// One namespace's backlog. A connection has writes in only one of the two rotas, and may have an empty line in either.
 #[derive(Default)]
 struct Herd {
     lines: Rota<Session, Line>,
     doomed: Rota<Session, Line>,
+    /// The lines by their next writes. It is made anew once the turns have gone round, so it may be a little behind.
+    oldest: BinaryHeap<Reverse<(Duration, Session)>>,
+    /// The turns that are left until then.
+    turns_left: usize,
+    bytes: usize,
     /// About what has left for its check, and has not reached the gateway yet.
     checking_bytes: usize,
 }
@@ -89,6 +110,10 @@ impl Deferred {
         self.herds.contains_key(&ns)
     }
 
+    pub fn bytes_of(&self, ns: NsId) -> usize {
+        self.herds.get(&ns).map_or(0, |herd| herd.bytes)
+    }
+
     /// What one connection has here, and what all have.
     pub fn bytes(&self, session: Session) -> (usize, usize) {
         (self.senders.get(&session).map_or(0, |sender| sender.bytes), self.bytes)
@@ -96,7 +121,7 @@ impl Deferred {
 
     pub fn push(&mut self, (session, tag): (Session, Tag), write: Write, bytes: usize, came_at: Duration) {
         let (ns, sender) = (write.body.ns, self.senders.entry(session).or_default());
-        let Herd { lines, doomed, .. } = self.herds.entry(ns).or_default();
+        let Herd { lines, doomed, bytes: herds_bytes, .. } = self.herds.entry(ns).or_default();
         let line = lines.join(session);
         if line.is_empty() {
             *line = doomed.get_mut(&session).map(std::mem::take).unwrap_or_default();
@@ -105,7 +130,7 @@ impl Deferred {
         }
         (sender.bytes, sender.count, sender.numbered) =
             (sender.bytes + bytes, sender.count + 1, sender.numbered + 1);
-        self.bytes += bytes;
+        (self.bytes, *herds_bytes) = (self.bytes + bytes, *herds_bytes + bytes);
         line.push_back(Waiting { tag, write, bytes, came_at, number: sender.numbered });
     }
 
@@ -126,11 +151,12 @@ impl Deferred {
         let Some(sender) = self.senders.get_mut(&session) else { return };
         self.bytes -= sender.bytes;
         for ns in std::mem::take(&mut sender.namespaces) {
-            let line = self.herds.get_mut(&ns).and_then(|Herd { lines, doomed, .. }| {
-                lines.get_mut(&session).or_else(|| doomed.get_mut(&session))
-            });
-            let line = line.expect("a line stays while it has writes");
+            let Herd { lines, doomed, bytes, .. } = self.herds.get_mut(&ns).expect("it has writes");
+            let line =
+                lines.get_mut(&session).filter(|line| !line.is_empty()).or_else(|| doomed.get_mut(&session));
+            let (line, before) = (line.expect("a line stays while it has writes"), sender.bytes);
             line.retain(|write| is_dead(sender, write).then(|| sender.release(write)).is_none());
+            *bytes -= before - sender.bytes;
             line.shrink_to_fit();
             sender.namespaces.extend((!line.is_empty()).then_some(ns));
         }
@@ -151,7 +177,10 @@ impl Deferred {
 
     /// Hands the writes of a namespace's next turn to `take`.
     pub fn serve(&mut self, ns: NsId, now: Duration, mut take: impl FnMut(Session, Waiting)) {
-        let Some(Herd { lines, doomed, checking_bytes }) = self.herds.get_mut(&ns) else { return };
+        let Some(Herd { lines, doomed, oldest, turns_left, bytes, checking_bytes }) = self.herds.get_mut(&ns)
+        else {
+            return;
+        };
         let has_others = !lines.is_empty();
         let gives_way = |sender: &Sender, line: &Line| has_others && sender.is_all_doomed(line, now);
         doomed.serve(|session, line| {
@@ -161,17 +190,24 @@ impl Deferred {
             }
             stays
         });
-        lines.serve(|session, line| {
-            let Some(sender) = self.senders.get_mut(&session) else { return false };
+        if *turns_left == 0 {
+            let age = |(session, line): (&Session, &Line)| {
+                Some(Reverse((self.senders.get(session)?.next_came_at(line, now)?, *session)))
+            };
+            (*oldest, *turns_left) =
+                (lines.iter().filter_map(age).collect(), TURNS_PER_ROUND_TURN * lines.len());
+        }
+        let goes_round =
+            turns_left.is_multiple_of(TURNS_PER_ROUND_TURN) || !rule("core.oldest_backlog_goes_first");
+        *turns_left = turns_left.saturating_sub(1);
+        // Returns when the line's next write came, if it has one left.
+        let mut turn = |session, line: &mut Line| {
+            let sender = self.senders.get_mut(&session).filter(|_| !line.is_empty())?;
             let until = self.bytes.saturating_sub(TURN_BYTES);
-            while let Some(first) = line.front().filter(|_| self.bytes > until && !gives_way(sender, line)) {
-                let from_end = sender.is_doomed(first, now)
-                    && line.back().is_some_and(|last| {
-                        last.write.body.order == Order::Free && !sender.is_doomed(last, now)
-                    });
-                let write = if from_end { line.pop_back() } else { line.pop_front() };
+            while !line.is_empty() && self.bytes > until && !gives_way(sender, line) {
+                let write = if sender.goes_from_end(line, now) { line.pop_back() } else { line.pop_front() };
                 let write = write.expect("it has a first");
-                self.bytes -= write.bytes;
+                (self.bytes, *bytes) = (self.bytes - write.bytes, *bytes - write.bytes);
                 if sender.release(&write) {
                     *checking_bytes += write.bytes;
                     take(session, write);
@@ -179,6 +215,7 @@ impl Deferred {
             }
             if sender.count == 0 {
                 self.senders.remove(&session);
+                return None;
             } else if line.is_empty() {
                 sender.namespaces.remove(&ns);
             } else if gives_way(sender, line) {
@@ -186,9 +223,15 @@ impl Deferred {
             } else if line.len() < line.capacity() / 4 {
                 line.shrink_to(2 * line.len());
             }
-            !line.is_empty()
-        });
-        if lines.is_empty() && doomed.is_empty() {
+            sender.next_came_at(line, now)
+        };
+        if let Some(Reverse((_, session))) = (!goes_round).then(|| oldest.pop()).flatten() {
+            let next_came_at = lines.get_mut(&session).and_then(|line| turn(session, line));
+            oldest.extend(next_came_at.map(|at| Reverse((at, session))));
+        } else {
+            lines.serve(|session, line| turn(session, line).is_some());
+        }
+        if *bytes == 0 {
             self.herds.remove(&ns);
         }
         if self.herds.is_empty() {

@@ -22,7 +22,7 @@ use keelway_member::messages::peer::Message;
 use keelway_member::outbox::is_errand;
 use keelway_member::versions;
 use keelway_peer::{Ask, Asker, Forwarded, Session, ToMember, may_be_urgent, request_bytes};
-use keelway_roster::version::Version;
+use keelway_roster::version::{V0_7, Version};
 use std::time::Duration;
 use steering::Steering;
 use waves::Waves;
@@ -222,6 +222,9 @@ impl Edge {
     /// Sends what the gateway has for clients and other nodes, and returns the rest in its order.
     pub fn take_calls(&mut self, view: &View, cx: &mut intake::Context) -> Vec<Call> {
         let mut calls = Vec::new();
+        if view.version >= V0_7 {
+            self.gateway.claim(|ns| self.deferred.bytes_of(ns), view.network);
+        }
         for (visitor, why) in self.steering.count(cx.out.me, view.network, cx.tuning) {
             cx.out.reply(visitor, Reply::Steer(why));
         }

@@ -120,6 +120,11 @@ impl Node {
                 }
             }
             ToMember::Copies { .. } | ToMember::Cover { .. } => {}
+            ToMember::Claims { committee, claims } => {
+                if let Some(replica) = committees.touch(&committee) {
+                    replica.hear_claims(gateway, claims, host);
+                }
+            }
             ToMember::Unwatch { committee, ns } => {
                 if let Some(replica) = committees.touch(&committee) {
                     replica.frontend.watchers.remove(gateway, ns);

@@ -10,6 +10,7 @@
 
 mod awaited;
 mod backlogs;
+mod claims;
 mod fills;
 mod forwarder;
 mod lag;
@@ -74,6 +75,7 @@ pub struct Frontend {
     /// Whether a gateway has asked for anything since the last batch.
     is_wanted: bool,
     forwarder: Forwarder,
+    claims: claims::Claims,
     samples: samples::Samples,
     /// The answers for batches that are not checked yet, each with when it came.
     manifests: VecDeque<(Duration, Index, Vec<Routed<ShortKey>>)>,
@@ -95,6 +97,8 @@ struct Served {
     was_told: bool,
     /// One whose clients have gone to a hub soon asks nothing more.
     in_use_until: Duration,
+    /// When the last shares that it was told had come here.
+    had_shares_of: Option<Duration>,
 }
 
 /// How far a member has come, and how far a majority is known to have.
@@ -137,6 +141,7 @@ impl Frontend {
             askers: BTreeSet::new(),
             is_wanted: false,
             forwarder: Forwarder::default(),
+            claims: Default::default(),
             samples: Default::default(),
             manifests: VecDeque::new(),
             awaited: VecDeque::new(),
@@ -185,6 +190,7 @@ impl Frontend {
             host.out.send(gateway, Message::Gateway(ToGateway::Reask(self.committee)));
         }
         self.forwarder.reset();
+        self.claims = Default::default();
         self.doubted = self.doubted.map(|(doubted, _)| (doubted, false));
         self.feed.take(self.committee.ids());
         self.feed.backlogs.reset();
@@ -296,6 +302,7 @@ impl Frontend {
         }
         (self.throttle, self.challenge) = (throttle, challenge.or(self.challenge));
         self.forwarder.hear_pace(throttle, self.serving.map(|(_, leader)| leader), host);
+        self.send_claims(host);
         self.latest = latest.map(|latest| (index, latest)).or(self.latest);
         self.samples.batched(&answers, &mut host.out.trace, host.now.elapsed);
         let is_later = self.manifests.back().map_or(checked, |(_, last, _)| *last) < index;

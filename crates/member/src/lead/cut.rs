@@ -360,6 +360,7 @@ impl Lead {
             draft.waits.note(waited);
             draft.waited_byte_us += ask.bytes as u64 * waited.as_micros() as u64;
             self.pool.took(ask.asker.gateway, ask.bytes);
+            self.shares.took(ns, ask.asker.gateway, ask.bytes);
             apps.adopt_tickets(write);
             match growing.tip.judge(write, time, era) {
                 _ if versions::is_too_new(write, draft.version) => {

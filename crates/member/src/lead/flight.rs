@@ -98,8 +98,15 @@ impl Lead {
             && answers.followers_have_only_writers()
             && rule("core.lone_writes_take_the_leaders_certificate");
         let numbers = Vec::from_iter(assemblers.iter().filter(|_| !is_lone).map(|one| one.to.number));
-        let credit_bytes = u32::try_from(self.pool.credit(host.tuning.credit())).unwrap_or(u32::MAX);
-        let throttle = Throttle { pace_us, credit_bytes };
+        let (bounds, now) = (host.tuning.credit(), host.now.elapsed);
+        let credit = self.pool.credit(bounds);
+        let throttle = Throttle { pace_us, credit_bytes: u32::try_from(credit).unwrap_or(u32::MAX) };
+        if let Some(shares) = self.shares.review(self.pool.in_use(bounds).max(credit), credit, now) {
+            for follower in &followers {
+                host.out.post(replica.envelope(*follower), MemberMessage::Shared(shares.clone()));
+            }
+            replica.frontend.hear_shares(shares, now);
+        }
         let challenge =
             replica.frontend.challenge.filter(|_| latest.is_some() && rule("core.challenges_outlast_a_term"));
         let manifest = |answers| Manifest {

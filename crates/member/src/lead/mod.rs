@@ -20,6 +20,7 @@ mod read_starts;
 mod readings;
 mod recheck;
 mod replay;
+mod shares;
 mod sites;
 pub(crate) mod steadiness;
 mod steer;
@@ -73,6 +74,7 @@ pub struct Lead {
     pacing: Pacing,
     /// The credit that it grants to gateways.
     pool: Pool<PublicKey>,
+    pub(crate) shares: shares::Shares,
     /// The share of the latest request's wait for its check that was owed to full workers.
     queued_share: f64,
     links: links::Links,
@@ -119,6 +121,7 @@ impl Lead {
             flights: VecDeque::new(),
             pacing: Pacing::new(throttle.pace(), now),
             pool: Pool::new(throttle.credit_bytes as usize, now),
+            shares: Default::default(),
             queued_share: 0.0,
             links: Default::default(),
             distances: Distances::new(throttle.pace().is_none()),

@@ -352,6 +352,10 @@ pub enum MemberMessage {
     Acked(Ack, Vec<(Index, Signature)>),
     /// Raft's notice of a commit, and what `Heads` would say. It needs version 13.
     Committed(Notice, Vec<Arc<Certificate>>),
+    /// To the leader: what the sender's gateways have claimed.
+    Claimed(Vec<(PublicKey, Vec<keelway_peer::Claim>)>),
+    /// From the leader, while any gateway claims.
+    Shared(Vec<keelway_peer::Share>),
 }
 
 /// A leader's invitation to catch up to `base` by fetching namespaces.

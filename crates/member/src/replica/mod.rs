@@ -263,6 +263,10 @@ impl Replica {
             MemberMessage::Unsteady(who) if is_leader && who == self.seat.member => {
                 self.frontend.hear_of_pauses(host.now.elapsed)
             }
+            MemberMessage::Claimed(claims) if self.lead.is_some() && self.raft.config().is_voter(from) => {
+                claims.into_iter().for_each(|(gateway, claims)| self.take_claims(gateway, claims, host))
+            }
+            MemberMessage::Shared(shares) if is_leader => self.frontend.hear_shares(shares, now),
             MemberMessage::Survey if is_leader => self.measure_distances(host),
             MemberMessage::Echo(sent_us) => {
                 host.out.post(self.envelope(from), MemberMessage::Echoed(sent_us))

@@ -30,7 +30,28 @@ impl Replica {
     /// Takes on a gateway's requests. False if this member cannot serve.
     pub fn admit(&mut self, gateway: PublicKey, host: &mut Host) -> bool {
         self.update_frontend(host);
-        self.frontend.admit(gateway)
+        let is_admitted = self.frontend.admit(gateway);
+        self.frontend.tell_shares(gateway, host);
+        is_admitted
+    }
+
+    /// A gateway says what it holds back.
+    pub fn hear_claims(&mut self, gateway: PublicKey, claims: Vec<keelway_peer::Claim>, host: &mut Host) {
+        if self.frontend.has_admitted(gateway) {
+            self.frontend.tell_shares(gateway, host);
+            self.take_claims(gateway, claims, host);
+        }
+    }
+
+    /// Passes them on only once every member can read them.
+    pub(super) fn take_claims(&mut self, gateway: PublicKey, claims: Vec<keelway_peer::Claim>, host: &Host) {
+        if host.version() >= keelway_roster::version::V0_7 && claims.len() <= keelway_peer::SHARED_NAMESPACES
+        {
+            match &mut self.lead {
+                Some(lead) => lead.shares.hear(gateway, claims, host.now.elapsed),
+                None => self.frontend.keep_claims(gateway, claims),
+            }
+        }
     }
 
     /// Takes a manifest from the leader, which may be this member.

@@ -26,6 +26,7 @@ mod dials;
 mod early_stamps;
 mod elections;
 mod erasure;
+mod even_waits;
 mod failovers;
 mod false_floors;
 mod false_offers;

@@ -1,0 +1,160 @@
+//! An overload delays one namespace's bids about alike, whichever gateway and connection they come through.
+
+use crate::audience::busy;
+use crate::overload::{flood, neighbour};
+use crate::stage::*;
+use keelway_format::{NsId, SecretKey, Time};
+use keelway_protocol::{Draft, Id, Outcome};
+use keelway_sim::{Failure, Plan, ms};
+
+const EVEN: &str = "each second's p99 is within three times its median and half a second";
+/// The committee takes about this many writes a second.
+const CAPACITY: u64 = 1000;
+const TICK_MS: u64 = 10;
+
+/// A connection that writes so many times a second.
+struct Bidder {
+    user: usize,
+    ns: NsId,
+    key: SecretKey,
+    per_s: u64,
+}
+
+struct Overload {
+    stage: Stage,
+    bidders: Vec<Bidder>,
+    /// Each with its bidder, and when it was sent.
+    open: Vec<(Id, usize, Time)>,
+    /// Each saved bid's bidder, the second in which it was sent, and its wait in ms.
+    waits: Vec<(usize, u64, u64)>,
+    began: Time,
+}
+
+impl Overload {
+    fn new(gateways: usize) -> Result<Self, Failure> {
+        let mut plan = busy(Plan::calm(D + gateways, &[&[A, B, C]]));
+        (plan.tuning.first_credit_bytes, plan.segment_bytes, plan.flush) = (16 * 512, 16 << 20, ms(10));
+        (plan.tuning.batch_bytes, plan.tuning.batches_in_flight) = (10 * 512, 1);
+        let stage = Stage::with(plan)?;
+        Ok(Self { began: stage.time(), stage, bidders: Vec::new(), open: Vec::new(), waits: Vec::new() })
+    }
+
+    fn add(&mut self, gateway: usize, per_s: u64) {
+        let (user, ns, key) = (self.stage.via(gateway), self.stage.app.ns, self.stage.bidder.clone());
+        self.bidders.push(Bidder { user, ns, key, per_s });
+    }
+
+    fn tick(&mut self) -> Verdict {
+        self.stage.run_for(ms(TICK_MS))?;
+        let now = self.stage.time();
+        self.open.retain(|&(bid, bidder, sent)| {
+            let is_saved = matches!(self.stage.outcome(bid), Some(Outcome::Saved(_)));
+            self.waits.extend(is_saved.then_some((bidder, (sent.0 - self.began.0) / 1000, now.0 - sent.0)));
+            !is_saved
+        });
+        Ok(())
+    }
+
+    /// Offers the bids for so long, and then waits for them. `beside` runs at each tick.
+    fn run(&mut self, seconds: u64, mut beside: impl FnMut(&mut Stage)) -> Verdict {
+        self.stage.run_for(ms(100))?;
+        self.began = self.stage.time();
+        for tick in 0..seconds * 1000 / TICK_MS {
+            for (nth, Bidder { user, ns, key, per_s }) in self.bidders.iter().enumerate() {
+                let due = |tick: u64| tick * TICK_MS * per_s / 1000;
+                for _ in due(tick)..due(tick + 1) {
+                    let bid = self.stage.send(*user, Draft::data(*ns, key, "a bid"), ms(60_000));
+                    self.open.push((bid, nth, self.stage.time()));
+                }
+            }
+            beside(&mut self.stage);
+            self.tick()?;
+        }
+        while !self.open.is_empty() {
+            expect(self.stage.time() < self.began.plus_ms(50_000), "all are saved")?;
+            self.tick()?;
+        }
+        Ok(())
+    }
+
+    /// The median and the p99 of the waits that `pick` chooses by bidder and second.
+    fn quantiles(&self, pick: impl Fn(usize, u64) -> bool) -> [u64; 2] {
+        let picked = self.waits.iter().filter(|(bidder, second, _)| pick(*bidder, *second));
+        let mut waits = Vec::from_iter(picked.map(|(.., wait)| *wait));
+        waits.sort_unstable();
+        [50, 99].map(|percent| waits[waits.len() * percent / 100])
+    }
+
+    /// Offers 5 s of bids, which must wait alike and keep the committee full.
+    fn is_even(mut self) -> Verdict {
+        self.run(5, |_| ())?;
+        let seconds = Vec::from_iter((0..5).map(|second| self.quantiles(|_, sent| sent == second)));
+        let per_s = self.waits.len() as u64 * 1000 / (self.stage.time().0 - self.began.0);
+        println!("Each second's median and p99: {seconds:?}. {per_s} were saved a second.");
+        expect(seconds.iter().all(|[median, p99]| *p99 <= 3 * median + 500), EVEN)?;
+        expect(per_s >= CAPACITY * 85 / 100, "the committee stays full")?;
+        self.stage.end()
+    }
+}
+
+#[test]
+fn a_hub_does_not_bear_the_whole_deficit() {
+    needs("gateway.backlogs_claim_credit", EVEN, || {
+        let mut overload = Overload::new(9)?;
+        (0..4).for_each(|_| overload.add(D, 150));
+        (E..D + 9).for_each(|gateway| overload.add(gateway, 100));
+        overload.is_even()
+    });
+}
+
+#[test]
+fn a_far_gateway_does_not_bear_the_whole_deficit() {
+    needs("gateway.backlogs_claim_credit", EVEN, || {
+        let mut overload = Overload::new(4)?;
+        (D..=G).for_each(|gateway| overload.add(gateway, 330));
+        [A, B, C].into_iter().for_each(|member| overload.stage.slow_down(G, member, ms(150)));
+        overload.is_even()
+    });
+}
+
+#[test]
+fn a_heavy_connection_does_not_bear_its_gateways_whole_deficit() {
+    needs("core.oldest_backlog_goes_first", EVEN, || {
+        let mut overload = Overload::new(1)?;
+        overload.add(D, 600);
+        (0..8).for_each(|_| overload.add(D, 100));
+        overload.is_even()
+    });
+}
+
+#[test]
+fn light_bidders_and_a_busy_neighbour_pass_a_flood() {
+    holds(|| {
+        let mut overload = Overload::new(3)?;
+        let (app, user) = (neighbour(&mut overload.stage)?, overload.stage.via(F));
+        overload.bidders.push(Bidder { user, ns: app.ns, key: app.owner.clone(), per_s: 400 });
+        [D, E].into_iter().for_each(|gateway| overload.add(gateway, 40));
+        let flooder = overload.stage.via(D);
+        overload.run(5, |stage| _ = flood(stage, flooder, 30))?;
+        let waits = [0, 1, 2].map(|bidder| overload.quantiles(|one, _| one == bidder));
+        println!("The neighbour, and bidders at the flood's gateway and at another: {waits:?}");
+        expect(waits.iter().all(|[_, p99]| *p99 < 1000), "nobody waits for the flood's ten seconds")
+    });
+}
+
+#[test]
+fn a_false_claim_takes_nothing_from_the_others() {
+    holds(|| {
+        let mut overload = Overload::new(2)?;
+        overload.add(D, CAPACITY * 8 / 10);
+        overload.add(E, 5);
+        [A, B, C].into_iter().for_each(|member| overload.stage.slow_down(D, member, ms(150)));
+        let claims = (root(), vec![(overload.stage.app.ns, u32::MAX, u32::MAX)]);
+        overload.run(5, |stage| {
+            [A, B, C].into_iter().for_each(|member| stage.say(E, member, "Claims", &claims))
+        })?;
+        let [_, p99] = overload.quantiles(|_, second| second == 4);
+        println!("The last second's p99 is {p99}.");
+        expect(p99 < 300, "no backlog stays")
+    });
+}
