@@ -3,6 +3,8 @@
 //! If each write that is turned away came back on its own timer, a node would spend itself on refusing them. So a
 //! refusal puts a **brake** on its namespace. Its writes then wait here, oldest first, and each answer lets out one and
 //! a little more. That surplus doubles in every round trip without a refusal, and the brake goes with the backlog.
+//! In an overload a round trip may take seconds, but a full node says so at once. So once refusals have ended, further
+//! writes go by the clock, twice as many each time.
 //!
 //! Namespaces that were not refused pass, unless many of their committee were. Other committees always do.
 //! A namespace may have a committee that the client has yet to hear of, so the newest of those held is tried now and then.
@@ -32,6 +34,8 @@ const PROBE_EVERY: Duration = Duration::from_millis(100);
 const NEWEST_KEPT: usize = 64;
 /// An empty brake stays for this long after a refusal, by when the refused write is back.
 const LINGER: Duration = Duration::from_millis(250);
+/// So many writes go by the clock once the brake has lingered, and at most so many at each later probe's time.
+const EASED_WRITES: RangeInclusive<u32> = 2..=4096;
 
 #[derive(Default)]
 struct Brake {
@@ -44,6 +48,8 @@ struct Brake {
     /// The write whose answer ends the round trip.
     marker: Option<Tag>,
     probe_at: Duration,
+    /// How many writes go by the clock next, and when.
+    easing: (u32, Duration),
     /// Those with their namespaces, and when the next may go.
     newest: BTreeMap<Tag, NsId>,
     try_at: Duration,
@@ -59,6 +65,20 @@ impl Brake {
         self.newest.extend((self.refused.len() >= MANY_NAMESPACES).then_some((tag, ns)));
         if self.newest.len() > NEWEST_KEPT {
             self.newest.pop_first();
+        }
+    }
+
+    fn refused(&mut self, ns: NsId, now: Duration) {
+        self.refused.extend((!self.covers(ns)).then_some(ns));
+        (self.surplus, self.marker, self.easing) = (1, None, (*EASED_WRITES.start(), now + LINGER));
+        (self.refused_at, self.probe_at) = (now, now + PROBE_EVERY);
+    }
+
+    fn ease(&mut self, now: Duration) {
+        let (writes, at) = self.easing;
+        if at <= now {
+            self.allowance = self.allowance.saturating_add(writes * PARTS);
+            self.easing = ((2 * writes).min(*EASED_WRITES.end()), now + PROBE_EVERY);
         }
     }
 
@@ -87,10 +107,7 @@ impl Brakes {
     }
 
     pub fn refused(&mut self, link: &Link, ns: NsId) {
-        let brake = self.0.entry(link.trust.committee(ns)).or_default();
-        brake.refused.extend((!brake.covers(ns)).then_some(ns));
-        (brake.surplus, brake.marker) = (1, None);
-        (brake.refused_at, brake.probe_at) = (link.now.elapsed, link.after(PROBE_EVERY));
+        self.0.entry(link.trust.committee(ns)).or_default().refused(ns, link.now.elapsed);
     }
 
     /// A write that was sent has been answered or given up, which leaves its place to another.
@@ -111,6 +128,7 @@ impl Brakes {
     pub fn release(&mut self, now: Duration, mut send: impl FnMut(Tag) -> bool) {
         self.0.retain(|_, brake| {
             brake.try_newest(now, &mut send);
+            brake.ease(now);
             let Brake { waiting, allowance, marker, probe_at, refused_at, .. } = brake;
             if *probe_at <= now {
                 (*allowance, *marker) = (u32::max(*allowance, PROBE_WRITES * PARTS), None);
@@ -138,7 +156,7 @@ impl Brakes {
     pub fn deadline(&self) -> Duration {
         let holding = self.0.values().filter(|brake| !brake.waiting.is_empty() && brake.allowance < PARTS);
         let tries = self.0.values().filter(|brake| !brake.newest.is_empty()).map(|brake| brake.try_at);
-        holding.map(|brake| brake.probe_at).chain(tries).min().unwrap_or(NEVER)
+        holding.map(|brake| brake.probe_at.min(brake.easing.1)).chain(tries).min().unwrap_or(NEVER)
     }
 }
 
@@ -146,10 +164,36 @@ impl Brakes {
 mod tests {
     use super::*;
 
+    /// How many of 5,000 writes go in 2 s with no answer, if those that go until `full_until` are refused.
+    fn sent_unanswered(full_until: Duration) -> usize {
+        let (ns, mut brake, mut count) = (NsId([1; 32]), Brake::default(), 0);
+        brake.refused(ns, Duration::ZERO);
+        (0..5000).for_each(|tag| brake.hold(ns, tag));
+        let mut brakes = Brakes([(Prefix::default(), brake)].into());
+        while let Some(now) = Some(brakes.deadline()).filter(|now| *now < Duration::from_secs(2)) {
+            brakes.release(now, |_| {
+                count += 1;
+                true
+            });
+            brakes.0.values_mut().filter(|_| now < full_until).for_each(|brake| brake.refused(ns, now));
+        }
+        count
+    }
+
+    #[test]
+    fn a_backlog_leaves_soon_after_the_last_refusal_however_late_the_answers_are() {
+        assert_eq!([Duration::from_millis(500), NEVER].map(sent_unanswered), [5000, 76]);
+    }
+
     #[test]
     fn a_newcomer_is_tried_ahead_of_a_backlog_that_brakes_its_whole_committee() {
         let ns = |tag: Tag| NsId([tag as u8; 32]);
-        let mut brake = Brake { refused: (0..16).map(ns).collect(), probe_at: NEVER, ..Brake::default() };
+        let mut brake = Brake {
+            refused: (0..16).map(ns).collect(),
+            probe_at: NEVER,
+            easing: (0, NEVER),
+            ..Brake::default()
+        };
         [201, 202].into_iter().chain(0..200).for_each(|tag| brake.hold(ns(tag), tag));
         let mut brakes = Brakes([(Prefix::default(), brake)].into());
         let sent = [0, 99, 100].map(|ms| {

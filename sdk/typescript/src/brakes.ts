@@ -3,6 +3,8 @@
  *
  * A refusal puts a brake on its namespace. Its writes then wait here, and each answer lets out one and a little more.
  * That surplus doubles in every round trip without a refusal, and the brake goes with the backlog.
+ * In an overload a round trip may take seconds, but a full node says so at once. So once refusals have ended, further
+ * writes go by the clock, twice as many each time.
  * Namespaces that were not refused pass, unless many of their committee were. Other committees always do.
  * A namespace may have a committee that the client has yet to hear of, so the newest of those held is tried now and then.
  */
@@ -20,6 +22,8 @@ const PROBE_EVERY_MS = 100;
 const NEWEST_KEPT = 64;
 /** An empty brake stays for this long after a refusal, by when the refused write is back. */
 const LINGER_MS = 250;
+/** So many writes go by the clock once the brake has lingered, and at most so many at each later probe's time. */
+const EASED_WRITES = { first: 2, most: 4096 };
 
 /** One namespace's writes. Those that have been sent before are the oldest, and go first. */
 interface Line<T> {
@@ -39,6 +43,9 @@ class Brake<T> {
   /** The write whose answer ends the round trip. */
   marker: T | undefined;
   probeAt = 0;
+  /** How many writes go by the clock next, and when. */
+  eased = EASED_WRITES.first;
+  easeAt = 0;
   /** Those in their order, and when the next may go. */
   readonly newest: T[] = [];
   tryAt = 0;
@@ -76,6 +83,7 @@ export class Brakes<T extends { ns: string; tag: number }> {
     if (!brake.covers(ns)) brake.refused.add(ns);
     [brake.surplus, brake.marker, brake.refusedAt] = [SURPLUS.first, undefined, performance.now()];
     brake.probeAt = brake.refusedAt + PROBE_EVERY_MS;
+    [brake.eased, brake.easeAt] = [EASED_WRITES.first, brake.refusedAt + LINGER_MS];
     // What a full socket has left of a new connection's allowance would only be refused too.
     if (brake.lines.size > 0) brake.allowance = Math.min(brake.allowance, WRITES.probe);
   }
@@ -114,6 +122,10 @@ export class Brakes<T extends { ns: string; tag: number }> {
   release(): void {
     for (const [committee, brake] of this.brakes) {
       const now = performance.now();
+      if (brake.easeAt <= now) {
+        brake.allowance += brake.eased;
+        [brake.eased, brake.easeAt] = [Math.min(EASED_WRITES.most, 2 * brake.eased), now + PROBE_EVERY_MS];
+      }
       if (brake.probeAt <= now)
         [brake.allowance, brake.marker] = [Math.max(brake.allowance, WRITES.probe), undefined];
       while (brake.tryAt <= now && brake.newest.length > 0) {

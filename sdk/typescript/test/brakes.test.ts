@@ -59,3 +59,27 @@ test("a newcomer is tried ahead of a backlog that brakes its whole committee", (
     assert.deepEqual(sent.splice(0), expected);
   }
 });
+
+test("a backlog leaves soon after the last refusal, however late the answers are", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const sentUnanswered = (fullUntil: number) => {
+    const writes = Array.from({ length: 5000 }, (_, tag) => ({ ns: "hot", tag }));
+    let sent = 0;
+    const brakes = new Brakes<Write>(
+      () => "committee",
+      () => ++sent > 0,
+    );
+    now = 0;
+    brakes.refused(writes[0]!);
+    for (const write of writes) brakes.holds(write, false);
+    for (; now < 2000; now += 50) {
+      const before = sent;
+      brakes.awaits(writes[0]!);
+      brakes.release();
+      if (sent > before && now < fullUntil) brakes.refused(writes[0]!);
+    }
+    return sent;
+  };
+  assert.deepEqual([500, Infinity].map(sentUnanswered), [5000, 14]);
+});
