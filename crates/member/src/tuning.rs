@@ -67,6 +67,8 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// Batches that wait for their certificates, in one committee.
     pub batches_in_flight: usize,
+    /// A batch that would be less than half full waits until fewer than so many do.
+    pub small_batches_in_flight: usize,
     /// While a batch is in flight, the next waits for most of the time that certificates have lately
     /// taken, but no longer than this unless distance would use up the batches in flight.
     pub pace: Duration,
@@ -173,7 +175,7 @@ impl Default for Tuning {
             workers: 4,
             signatures_per_job: 64,
             requests_per_job: 2048,
-            intake_bytes: 32 << 20,
+            intake_bytes: 64 << 20,
             session_bytes: 32 << 20,
             gateway_bytes: 256 << 20,
             most_gateways: 32,
@@ -182,7 +184,7 @@ impl Default for Tuning {
             most_visitors: 8000,
             hubs_load: 6000,
             committee_queue_bytes: 64 << 20,
-            namespace_queue_bytes: 16 << 20,
+            namespace_queue_bytes: 32 << 20,
             policy_items: 1 << 21,
             first_credit_bytes: 96 << 10,
             large_write_bytes: 32 << 10,
@@ -200,7 +202,8 @@ impl Default for Tuning {
             senders_pace: Duration::from_millis(2),
             longest_beat: Duration::from_millis(4),
             batch_bytes: 1 << 20,
-            batches_in_flight: 16,
+            batches_in_flight: 48,
+            small_batches_in_flight: 16,
             pace: Duration::from_millis(4),
             log_window_bytes: 128 << 20,
             index_every: Duration::from_millis(250),

@@ -313,9 +313,10 @@ impl Lead {
     fn propose_all(&mut self, replica: &mut Replica, host: &mut Host) {
         let now = host.now.elapsed;
         while replica.may_propose() && (self.queues.has_ready() || !self.ops.is_empty()) {
-            let due = self.pacing.next_batch_at(!self.flights.is_empty(), self.queues.ready_bytes(), host);
-            if self.flights.len() >= host.tuning.batches_in_flight || host.storage.is_backlogged(&host.tuning)
-            {
+            let ready_bytes = self.queues.ready_bytes();
+            let due = self.pacing.next_batch_at(!self.flights.is_empty(), ready_bytes, host);
+            let most_flights = pacing::most_flights(ready_bytes, &host.tuning);
+            if self.flights.len() >= most_flights || host.storage.is_backlogged(&host.tuning) {
                 replica.wake_by(now + HELD_UP_WAIT);
                 break;
             }

@@ -3,6 +3,7 @@
 //! Each message costs its machines a packet and a wake-up, whatever it holds. So every hop waits a small part of the
 //! time that a batch takes anyway, and sends what has gathered together. A lone write never waits.
 
+use crate::Tuning;
 use crate::host::Host;
 use crate::link::beat::Load;
 use crate::messages::batch::Batch;
@@ -16,6 +17,16 @@ const SENDS_PER_FLIGHT: u32 = 10;
 /// A shorter wait would cost more in timers than it saves in packets.
 const LEAST_PACE: Duration = Duration::from_micros(250);
 const RARE_BATCHES: Rate = Rate::new(64, 16);
+
+fn is_large(ready_bytes: usize, tuning: &Tuning) -> bool {
+    ready_bytes >= tuning.batch_bytes / LARGE_BATCH_DIVISOR
+}
+
+/// How many batches may be in flight, with the next. Small ones leave room for the backlog that follows a stall.
+pub(super) fn most_flights(ready_bytes: usize, tuning: &Tuning) -> usize {
+    let most = tuning.batches_in_flight;
+    if is_large(ready_bytes, tuning) { most } else { most.min(tuning.small_batches_in_flight) }
+}
 
 #[derive(Default)]
 pub(super) struct Pacing {
@@ -72,10 +83,10 @@ impl Pacing {
     /// or they would all go at once and then stall.
     pub fn next_batch_at(&self, has_flights: bool, ready_bytes: usize, host: &Host) -> Duration {
         let (tuning, now) = (&host.tuning, host.now.elapsed);
-        let is_large = ready_bytes >= tuning.batch_bytes / LARGE_BATCH_DIVISOR;
+        let is_large = is_large(ready_bytes, tuning);
         let (beat, pace) =
             if is_large { (now, Duration::ZERO) } else { (host.link.beat.next_at(now), tuning.pace) };
-        let spread = self.flight_time * 4 / (3 * tuning.batches_in_flight as u32);
+        let spread = self.flight_time * 4 / (3 * most_flights(ready_bytes, tuning) as u32);
         let gap = (self.flight_time * 5 / 6).min(pace.max(spread));
         if has_flights { beat.max(self.last_batch_at + gap) } else { beat }
     }
