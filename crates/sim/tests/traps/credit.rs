@@ -15,6 +15,7 @@ use rayon::prelude::*;
 fn scarce() -> Plan {
     let mut plan = busy(plan().near(B, [D]));
     (plan.tuning.first_credit_bytes, plan.tuning.batch_bytes) = (8 * 512, 4 * 512);
+    plan.tuning.batches_in_flight = 16;
     plan
 }
 

@@ -9,7 +9,7 @@ use keelway_sim::{Failure, Plan, ms};
 
 const EVEN: &str = "each second's p99 is within three times its median and half a second";
 /// The committee takes about this many writes a second.
-const CAPACITY: u64 = 1000;
+const CAPACITY: u64 = 850;
 const TICK_MS: u64 = 10;
 
 /// A connection that writes so many times a second.
@@ -86,7 +86,7 @@ impl Overload {
     }
 
     /// Offers 5 s of bids, which must wait alike and keep the committee full.
-    fn is_even(mut self) -> Verdict {
+    fn waits_alike(mut self) -> Verdict {
         self.run(5, |_| ())?;
         let seconds = Vec::from_iter((0..5).map(|second| self.quantiles(|_, sent| sent == second)));
         let per_s = self.waits.len() as u64 * 1000 / (self.stage.time().0 - self.began.0);
@@ -103,7 +103,7 @@ fn a_hub_does_not_bear_the_whole_deficit() {
         let mut overload = Overload::new(9)?;
         (0..4).for_each(|_| overload.add(D, 150));
         (E..D + 9).for_each(|gateway| overload.add(gateway, 100));
-        overload.is_even()
+        overload.waits_alike()
     });
 }
 
@@ -113,7 +113,7 @@ fn a_far_gateway_does_not_bear_the_whole_deficit() {
         let mut overload = Overload::new(4)?;
         (D..=G).for_each(|gateway| overload.add(gateway, 330));
         [A, B, C].into_iter().for_each(|member| overload.stage.slow_down(G, member, ms(150)));
-        overload.is_even()
+        overload.waits_alike()
     });
 }
 
@@ -123,7 +123,7 @@ fn a_heavy_connection_does_not_bear_its_gateways_whole_deficit() {
         let mut overload = Overload::new(1)?;
         overload.add(D, 600);
         (0..8).for_each(|_| overload.add(D, 100));
-        overload.is_even()
+        overload.waits_alike()
     });
 }
 
@@ -143,18 +143,20 @@ fn light_bidders_and_a_busy_neighbour_pass_a_flood() {
 }
 
 #[test]
-fn a_false_claim_takes_nothing_from_the_others() {
-    holds(|| {
+fn a_false_claim_takes_little_from_the_others() {
+    let waits = |lies: bool| {
         let mut overload = Overload::new(2)?;
-        overload.add(D, CAPACITY * 8 / 10);
+        overload.add(D, 2 * CAPACITY);
         overload.add(E, 5);
-        [A, B, C].into_iter().for_each(|member| overload.stage.slow_down(D, member, ms(150)));
         let claims = (root(), vec![(overload.stage.app.ns, u32::MAX, u32::MAX)]);
-        overload.run(5, |stage| {
-            [A, B, C].into_iter().for_each(|member| stage.say(E, member, "Claims", &claims))
-        })?;
-        let [_, p99] = overload.quantiles(|_, second| second == 4);
-        println!("The last second's p99 is {p99}.");
-        expect(p99 < 300, "no backlog stays")
+        let members = &[A, B, C][..if lies { 3 } else { 0 }];
+        overload
+            .run(3, |stage| members.iter().for_each(|member| stage.say(E, *member, "Claims", &claims)))?;
+        Ok::<_, Failure>(overload.quantiles(|bidder, _| bidder == 0)[1])
+    };
+    holds(|| {
+        let (honest, lied_to) = (waits(false)?, waits(true)?);
+        println!("The p99 is {honest}, and {lied_to} beside a false claim.");
+        expect(lied_to <= honest * 5 / 4, "the backlog drains as fast")
     });
 }

@@ -242,6 +242,7 @@ fn writes_keep_their_order_when_their_member_or_leader_dies() {
         holds(|| {
             let mut plan = three_sites();
             (plan.tuning.first_credit_bytes, plan.tuning.batch_bytes) = (20 * 512, 4 * 512);
+            plan.tuning.batches_in_flight = 16;
             let (mut stage, _) = audience(plan, [E])?;
             let user = stage.via(E);
             stage.run_for(ms(10))?;

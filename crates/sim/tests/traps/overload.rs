@@ -97,6 +97,7 @@ fn a_herd_waits_at_its_gateways_even_when_it_is_sent_again() {
         let mut plan = plan();
         (plan.tuning.first_credit_bytes, plan.tuning.batch_bytes) = (8 * 512, 1 << 10);
         (plan.tuning.namespace_queue_bytes, plan.tuning.pace) = (512 << 10, ms(2));
+        plan.tuning.batches_in_flight = 16;
         let mut stage = Stage::with(plan)?;
         stage.change(Change::SetOpen(true))?;
         let users = [D, E, F].map(|node| stage.via(node));
