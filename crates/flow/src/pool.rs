@@ -43,6 +43,8 @@ pub struct Pool<Sender> {
     faded_at: Duration,
     /// About how long a batch takes to be answered.
     service: Duration,
+    /// How long the senders say that an answer takes them, with the queue here. It is zero unless they wait for credit.
+    trip: Duration,
     round: Round,
     /// The rounds in a row with hardly any queue.
     calm_rounds: u32,
@@ -66,16 +68,17 @@ impl<Sender: Eq + Hash> Pool<Sender> {
             inherited: credit,
             faded_at: now,
             service: Duration::ZERO,
+            trip: Duration::ZERO,
             round: Round { began: now, ..Round::default() },
             calm_rounds: 0,
         }
     }
 
-    /// A batch begins, which will be answered after about `service`.
-    pub fn begin(&mut self, service: Duration, now: Duration) {
-        self.service = service;
+    /// A batch begins, which will be answered after about `service`. The senders' answers take `trip`, if they have said.
+    pub fn begin(&mut self, service: Duration, trip: Duration, now: Duration) {
+        (self.service, self.trip) = (service, trip);
         let half_lives =
-            now.saturating_sub(self.faded_at).as_millis() / HALF_LIFE.max(2 * service).as_millis();
+            now.saturating_sub(self.faded_at).as_millis() / HALF_LIFE.max(2 * service).max(trip).as_millis();
         let halvings = half_lives.min(31) as u32;
         if halvings > 0 {
             self.recent.retain(|_, bytes| {
@@ -105,21 +108,22 @@ impl<Sender: Eq + Hash> Pool<Sender> {
             .shortest_queue
             .insert(self.round.shortest_queue.map_or(queue, |known| known.min(queue)));
         let span = now.saturating_sub(self.round.began);
-        let target = LEAST_TARGET.max(service / 5);
+        let trip = self.trip.saturating_sub(queue);
+        let (least_trip, trip) = (trip.max(service), trip.max(2 * service));
+        let target = LEAST_TARGET.max(least_trip / 5);
         // A round lasts until the senders have heard of the last one, and what they sent then has got through the queue.
-        if span < 2 * service + queue + target {
+        if span < trip + queue + target {
             return;
         }
         let taken = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() }).bytes;
         let taken_in = |time: Duration| (taken as f64 * time.div_duration_f64(span)) as usize;
         let (known, largest) = (self.in_use(bounds), bounds.most_bytes.min(2 * self.total));
         if let Some(excess) = queue.checked_sub(target) {
-            // The first cut guesses what is outstanding. Later ones take only the queue away, since the guess leaves
-            // out the senders' own distance.
-            let outstanding =
-                if self.bytes.is_some() { known } else { known.min(taken_in(queue + 2 * service)) };
+            // The first cut guesses what is outstanding. Later ones take only the queue away, since the guess may
+            // leave out the senders' own distance.
+            let outstanding = if self.bytes.is_some() { known } else { known.min(taken_in(queue + trip)) };
             self.bytes =
-                Some(outstanding.saturating_sub(taken_in(excess) / 2).max(taken_in(service + target)));
+                Some(outstanding.saturating_sub(taken_in(excess) / 2).max(taken_in(least_trip + target)));
             (self.calm_rounds, self.inherited) = (0, 0);
         } else if self.bytes.is_some() {
             let step = taken_in(target - queue) << self.calm_rounds.saturating_sub(STEADY_ROUNDS).min(16);
@@ -204,7 +208,7 @@ mod tests {
                 continue;
             }
             let batch: Vec<(u64, usize)> = queue.drain(..ready.min(scene.batch)).collect();
-            pool.begin(ms(scene.service_ms), ms(now));
+            pool.begin(ms(scene.service_ms), ms(0), ms(now));
             batch.iter().for_each(|(_, sender)| pool.took(*sender, 1));
             let wait = ms(now - batch[0].0);
             pool.end(wait, wait * u32::from(ready > scene.batch), BOUNDS, ms(now));
@@ -263,9 +267,9 @@ mod tests {
     #[test]
     fn a_new_receiver_grants_what_the_last_did_until_it_knows_better() {
         let (mut pool, ms) = (Pool::<()>::new(5000, Duration::ZERO), Duration::from_millis);
-        pool.begin(ms(30), ms(100));
+        pool.begin(ms(30), ms(0), ms(100));
         assert_eq!(pool.credit(BOUNDS), 5000);
-        pool.begin(ms(30), ms(5000));
+        pool.begin(ms(30), ms(0), ms(5000));
         assert_eq!(pool.credit(BOUNDS), BOUNDS.first_bytes);
     }
 }

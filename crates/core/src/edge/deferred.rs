@@ -21,6 +21,8 @@ use std::time::Duration;
 
 /// A connection's writes of one turn share a proof and a packet.
 const TURN_BYTES: usize = 4 << 10;
+/// A write that has more time left than this, or than half of its connection's patience, may yet be answered.
+const DOOMED_WITHIN: Duration = Duration::from_secs(2);
 /// One turn in so many goes round, whatever the ages.
 const TURNS_PER_ROUND_TURN: usize = 4;
 
@@ -57,8 +59,9 @@ impl Sender {
 
     fn is_doomed(&self, write: &Waiting, now: Duration) -> bool {
         let waited = now.saturating_sub(write.came_at);
-        self.patience.is_some_and(|patience| patience / 2 < waited && waited < 2 * patience)
-            && self.cancelled_at(write).is_none()
+        self.patience.is_some_and(|patience| {
+            patience - DOOMED_WITHIN.min(patience / 2) < waited && waited < 2 * patience
+        }) && self.cancelled_at(write).is_none()
     }
 
     fn is_all_doomed(&self, line: &Line, now: Duration) -> bool {
@@ -295,6 +298,14 @@ mod tests {
         let mut deferred = backlog();
         push(&mut deferred, 1, &[999]);
         assert_eq!(take(&mut deferred, 9, ms(1000)), [970, 999, 980, 990, 100]);
+    }
+
+    #[test]
+    fn a_write_with_seconds_to_spare_keeps_its_place() {
+        let mut deferred = Deferred::default();
+        push(&mut deferred, 1, &[0, 10_000, 29_000]);
+        deferred.cancel(Session(1), 0, ms(30_000));
+        assert_eq!(take(&mut deferred, 2, ms(30_000)), [10_000, 29_000]);
     }
 
     #[test]

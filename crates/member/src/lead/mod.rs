@@ -334,7 +334,7 @@ impl Lead {
                 now,
             );
             let service = self.pacing.service(self.flights.front().map(|one| now - one.proposed_at));
-            self.pool.begin(service.saturating_sub(self.links.queue), now);
+            self.pool.begin(service.saturating_sub(self.links.queue), self.shares.trip, now);
             let index = replica.raft.last_index() + 1;
             self.queues.learn_time(time.time, &host.spaces, host.now);
             self.cut(time, replica, host);

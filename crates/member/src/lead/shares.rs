@@ -1,11 +1,12 @@
 //! Splits an overloaded namespace's part of the pool of credit among its gateways.
 //!
-//! With the same credit for all, the heaviest and the farthest gateways would bear the whole deficit. So a third of the
+//! With the same credit for all, the heaviest and the farthest gateways would bear the whole deficit. So half of the
 //! part is split evenly, which keeps a flood from the gateways that send little, and the rest goes by backlog.
 //! Other namespaces keep the ordinary credit. The leader does none of this work unless a gateway claims.
 
 use foldhash::HashMap;
 use keelway_format::{NsId, PublicKey};
+use keelway_marks::rule;
 use keelway_peer::{CLAIM_EVERY, Claim, LEAST_PART_DIVISOR, SHARED_NAMESPACES, Share};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use std::time::Duration;
 /// A gateway that has claimed nothing for this long holds nothing back.
 const CLAIM_LASTS: Duration = Duration::from_millis(500);
 /// The part over this is split evenly.
-const EVEN_DIVISOR: u64 = 3;
+const EVEN_DIVISOR: u64 = 2;
 /// A gateway is counted for at most so many times what it has lately used, so a false claim takes nothing from others.
 const MOST_GROWTH: u64 = 4;
 
@@ -24,6 +25,8 @@ pub(crate) struct Shares {
     taken: HashMap<(NsId, PublicKey), u64>,
     span: Duration,
     reviewed_at: Duration,
+    /// How long a write's answer takes on average, if those of gateways that make no claim take no time.
+    pub trip: Duration,
 }
 
 /// What a gateway asks for, and the most that it could use soon.
@@ -56,9 +59,15 @@ impl Shares {
         self.claims.retain(|_, (at, _)| now < *at + CLAIM_LASTS);
         let claims = self.claims.values().flat_map(|(_, claims)| claims);
         let (mut claimed, mut all) = (BTreeMap::from_iter(claims.map(|claim| (claim.ns, 0))), 1);
-        for ((ns, _), bytes) in &self.taken {
+        let mut byte_us = 0;
+        for ((ns, gateway), bytes) in &self.taken {
+            let claim = self.claims.get(gateway).and_then(|(_, claims)| claims.first());
+            byte_us += bytes * claim.map_or(0, |claim| u64::from(claim.trip_us()));
             claimed.get_mut(ns).into_iter().for_each(|sum| *sum += bytes);
             all += bytes;
+        }
+        if rule("core.pools_know_the_gateways_trips") {
+            self.trip = Duration::from_micros(byte_us / all);
         }
         let mut busiest = Vec::from_iter(claimed.into_iter().map(|(ns, bytes)| (bytes, ns)));
         busiest.retain(|(bytes, _)| *bytes * LEAST_PART_DIVISOR as u64 >= all);

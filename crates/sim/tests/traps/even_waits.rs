@@ -160,3 +160,13 @@ fn a_false_claim_takes_little_from_the_others() {
         expect(lied_to <= honest * 5 / 4, "the backlog drains as fast")
     });
 }
+
+#[test]
+fn a_far_gateway_alone_fills_its_committee() {
+    holds(|| {
+        let mut overload = Overload::new(1)?;
+        overload.add(D, 2 * CAPACITY);
+        [A, B, C].into_iter().for_each(|member| overload.stage.slow_down(D, member, ms(150)));
+        overload.waits_alike()
+    });
+}
