@@ -17,7 +17,9 @@ use std::time::Duration;
 const LEAST_TARGET: Duration = Duration::from_millis(10);
 /// What each sender has sent counts half as much after this, or after two answers if they take longer.
 const HALF_LIFE: Duration = Duration::from_millis(250);
-/// No cut leaves a sender less than the first credit over this.
+/// A queue that has been this long, for as long, is no burst. A cut takes half of a short queue away, and more of this.
+const LONG_QUEUE: Duration = Duration::from_millis(200);
+/// No cut leaves a sender less than the first credit over this, unless that is over twice an even share of the pool.
 const FLOOR_DIVISOR: usize = 4;
 /// After this many calm rounds in a row, the pool grows twice as much in each as in the last.
 const STEADY_ROUNDS: u32 = 2;
@@ -46,6 +48,8 @@ pub struct Pool<Sender> {
     /// How long the senders say that an answer takes them, with the queue here. It is zero unless they wait for credit.
     trip: Duration,
     round: Round,
+    /// Since when every batch has had a long queue.
+    long_since: Option<Duration>,
     /// The rounds in a row with hardly any queue.
     calm_rounds: u32,
 }
@@ -70,6 +74,7 @@ impl<Sender: Eq + Hash> Pool<Sender> {
             service: Duration::ZERO,
             trip: Duration::ZERO,
             round: Round { began: now, ..Round::default() },
+            long_since: None,
             calm_rounds: 0,
         }
     }
@@ -103,16 +108,18 @@ impl<Sender: Eq + Hash> Pool<Sender> {
     /// The batch is made. Its work had waited for `wait` on average, and for `queue` of that because there was no room.
     pub fn end(&mut self, wait: Duration, queue: Duration, bounds: Bounds, now: Duration) {
         let service = self.service + wait.saturating_sub(queue);
-        let queue = *self
-            .round
-            .shortest_queue
-            .insert(self.round.shortest_queue.map_or(queue, |known| known.min(queue)));
+        self.long_since = (queue >= LONG_QUEUE).then(|| self.long_since.unwrap_or(now));
+        // The first cut has none before it to wait for, and a slow receiver's round would take seconds.
+        let is_urgent =
+            self.bytes.is_none() && self.long_since.is_some_and(|since| since + LONG_QUEUE <= now);
+        let shortest = self.round.shortest_queue.filter(|_| !is_urgent);
+        let queue = *self.round.shortest_queue.insert(shortest.map_or(queue, |known| known.min(queue)));
         let span = now.saturating_sub(self.round.began);
         let trip = self.trip.saturating_sub(queue);
         let (least_trip, trip) = (trip.max(service), trip.max(2 * service));
         let target = LEAST_TARGET.max(least_trip / 5);
         // A round lasts until the senders have heard of the last one, and what they sent then has got through the queue.
-        if span < trip + queue + target {
+        if span < if is_urgent { LONG_QUEUE } else { trip + queue + target } {
             return;
         }
         let taken = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() }).bytes;
@@ -122,8 +129,8 @@ impl<Sender: Eq + Hash> Pool<Sender> {
             // The first cut guesses what is outstanding. Later ones take only the queue away, since the guess may
             // leave out the senders' own distance.
             let outstanding = if self.bytes.is_some() { known } else { known.min(taken_in(queue + trip)) };
-            self.bytes =
-                Some(outstanding.saturating_sub(taken_in(excess) / 2).max(taken_in(least_trip + target)));
+            let cut = taken_in(excess - (excess / 2).min(LONG_QUEUE / 2));
+            self.bytes = Some(outstanding.saturating_sub(cut).max(taken_in(least_trip + target)));
             (self.calm_rounds, self.inherited) = (0, 0);
         } else if self.bytes.is_some() {
             let step = taken_in(target - queue) << self.calm_rounds.saturating_sub(STEADY_ROUNDS).min(16);
@@ -145,8 +152,9 @@ impl<Sender: Eq + Hash> Pool<Sender> {
     /// What each sender may have outstanding. One that uses it all gets about three times as much a round trip later.
     pub fn credit(&self, bounds: Bounds) -> usize {
         let share = self.in_use(bounds) as u128 * self.heaviest as u128 / self.total.max(1) as u128;
-        let floor =
-            if self.bytes.is_some() { bounds.first_bytes / FLOOR_DIVISOR } else { bounds.first_bytes };
+        let floor = self.bytes.map_or(bounds.first_bytes, |bytes| {
+            (bounds.first_bytes / FLOOR_DIVISOR).min(2 * bytes / self.recent.len().max(1))
+        });
         (share as usize).max(floor).max(self.inherited)
     }
 }

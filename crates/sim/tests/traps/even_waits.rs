@@ -55,18 +55,26 @@ impl Overload {
         Ok(())
     }
 
-    /// Offers the bids for so long, and then waits for them. `beside` runs at each tick.
-    fn run(&mut self, seconds: u64, mut beside: impl FnMut(&mut Stage)) -> Verdict {
-        self.stage.run_for(ms(100))?;
-        self.began = self.stage.time();
-        for tick in 0..seconds * 1000 / TICK_MS {
-            for (nth, Bidder { user, ns, key, per_s }) in self.bidders.iter().enumerate() {
-                let due = |tick: u64| tick * TICK_MS * per_s / 1000;
-                for _ in due(tick)..due(tick + 1) {
-                    let bid = self.stage.send(*user, Draft::data(*ns, key, "a bid"), ms(60_000));
-                    self.open.push((bid, nth, self.stage.time()));
-                }
+    /// Sends one tick's bids, at the bidders' rates over `divisor`.
+    fn offer(&mut self, tick: u64, divisor: u64) {
+        for (nth, Bidder { user, ns, key, per_s }) in self.bidders.iter().enumerate() {
+            let due = |tick: u64| tick * TICK_MS * per_s / 1000 / divisor;
+            for _ in due(tick)..due(tick + 1) {
+                let bid = self.stage.send(*user, Draft::data(*ns, key, "a bid"), ms(60_000));
+                self.open.push((bid, nth, self.stage.time()));
             }
+        }
+    }
+
+    /// After a calm second, offers the bids for so long, and then waits for them. `beside` runs at each tick.
+    fn run(&mut self, seconds: u64, mut beside: impl FnMut(&mut Stage)) -> Verdict {
+        for tick in 0..1000 / TICK_MS {
+            self.offer(tick, 3);
+            self.stage.run_for(ms(TICK_MS))?;
+        }
+        (self.began, self.open) = (self.stage.time(), Vec::new());
+        for tick in 0..seconds * 1000 / TICK_MS {
+            self.offer(tick, 1);
             beside(&mut self.stage);
             self.tick()?;
         }
