@@ -12,6 +12,9 @@ const BACKLOG: u32 = 4096;
 const LOOKUP: Duration = Duration::from_secs(2);
 /// How long to wait for files to be freed when there are none left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// The kernel repeats a dial after a second, and then at gaps that double. So a fresh dial joins it this often, and a
+/// path that has healed is found within a second.
+const DIAL_AFRESH_EVERY: Duration = Duration::from_secs(2);
 /// A silent connection ends once this many keepalive probes in a row are lost.
 const PROBES: u32 = 4;
 
@@ -237,7 +240,20 @@ pub async fn connect(address: &str, from: Option<IpAddr>) -> io::Result<TcpStrea
 
 /// As [`connect`]. `turn` picks the one of the host's addresses that is tried first.
 pub async fn connect_in_turn(address: &str, from: Option<IpAddr>, turn: usize) -> io::Result<TcpStream> {
-    let stream = keelway_client::tcp::connect_in_turn(address, from, turn).await?;
+    let attempt = || keelway_client::tcp::connect_in_turn(address, from, turn);
+    let afresh = async {
+        tokio::time::sleep(DIAL_AFRESH_EVERY).await;
+        loop {
+            if let Ok(connected) = tokio::time::timeout(DIAL_AFRESH_EVERY, attempt()).await {
+                return connected;
+            }
+        }
+    };
+    let stream = tokio::select! {
+        biased;
+        connected = attempt() => connected,
+        connected = afresh => connected,
+    }?;
     Patience::PEER.apply(&stream).map(|()| stream)
 }
 

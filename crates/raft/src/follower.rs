@@ -41,6 +41,7 @@ pub(crate) struct Follower<M> {
     reminders: u8,
     /// See [`Raft::is_adrift`].
     is_adrift: bool,
+    leaders_commit: Index,
 }
 
 impl<M> Follower<M> {
@@ -111,6 +112,7 @@ impl<M: Member> Raft<M> {
             remind_at: None,
             reminders: 0,
             is_adrift: false,
+            leaders_commit: 0,
         });
         true
     }
@@ -171,6 +173,13 @@ impl<M: Member> Raft<M> {
         matches!(&self.role, Role::Follower(follower) if follower.is_adrift)
     }
 
+    /// How far the log is committed by its leader's word, which may be past this log's end. Nothing but a choice of
+    /// whom to ask may rest on it.
+    pub fn leaders_commit(&self) -> Index {
+        let said = if let Role::Follower(follower) = &self.role { follower.leaders_commit } else { 0 };
+        said.max(self.commit)
+    }
+
     pub(crate) fn set_adrift(&mut self, is_adrift: bool) {
         if let Role::Follower(follower) = &mut self.role {
             follower.is_adrift = is_adrift;
@@ -199,6 +208,9 @@ impl<M: Member> Raft<M> {
             || !entries.iter().filter_map(|entry| entry.config.as_ref()).all(|config| config.is_well_formed())
         {
             return mark("raft.malformed_append");
+        }
+        if let Role::Follower(follower) = &mut self.role {
+            follower.leaders_commit = commit;
         }
         let (base, last_before) = (self.log.base_index(), self.log.last_index());
         // What is before the base is committed, so every later leader has the same. An empty replica matches nothing.

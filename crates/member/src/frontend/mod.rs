@@ -50,6 +50,8 @@ pub(crate) const CERTIFICATE_WAIT: Duration = Duration::from_secs(2);
 const OWN_COPIES: usize = 3;
 /// How much longer a silent leader is kept while nobody waits for it, since it may only be starved.
 const IDLE_GRACE: Duration = Duration::from_millis(500);
+/// An election takes less.
+const LONG_WITHOUT_LEADER: Duration = Duration::from_secs(1);
 const IN_USE_FOR: Duration = Duration::from_millis(500);
 const NAMESPACES_PER_UNFOLLOW: usize = 4096;
 
@@ -61,6 +63,8 @@ pub struct Frontend {
     serving: Option<(Term, Member)>,
     /// The same, if this member has given that leader up, and whether it has asked since if the leader hears it.
     doubted: Option<((Term, Member), bool)>,
+    /// When it last gave a leader up.
+    served_until: Duration,
     pub(crate) throttle: Throttle,
     /// The last batch whose stamp may be early, and the latest that the time may then have been.
     latest: Option<(Index, Time)>,
@@ -133,6 +137,7 @@ impl Frontend {
             era,
             serving: None,
             doubted: None,
+            served_until: Duration::ZERO,
             throttle: Throttle::default(),
             latest: None,
             challenge: None,
@@ -157,15 +162,35 @@ impl Frontend {
 
     /// The term and the leader that this member can serve under now, if any. A leader that was given up must first show
     /// that it hears this member, since its batches show only that it is heard.
-    pub(crate) fn serve_under(&mut self, leadership: Option<(Term, Member)>, host: &mut Host) {
+    ///
+    /// A member that `is_behind` does not begin to serve, since it could answer nothing until it is level. After a cut
+    /// it first hears what the leader sent long ago, so it then asks any leader, whose answer comes behind all that.
+    pub(crate) fn serve_under(
+        &mut self,
+        leadership: Option<(Term, Member)>,
+        is_behind: bool,
+        host: &mut Host,
+    ) {
+        let now = host.now.elapsed;
         let Some((term, leader)) = leadership else {
+            self.served_until = if self.serving.is_some() { now } else { self.served_until };
             let given_up = self.serving.or(self.doubted.map(|(doubted, _)| doubted));
             self.doubted =
                 given_up.filter(|_| rule("core.doubted_leaders_must_answer")).map(|one| (one, false));
             return self.enter(None, host);
         };
-        self.doubted.take_if(|(doubted, _)| *doubted != (term, leader));
+        if self.doubted.take_if(|(doubted, _)| *doubted != (term, leader)).is_some()
+            && leader != self.me
+            && now > self.served_until + LONG_WITHOUT_LEADER
+            && rule("core.returning_members_ask_any_leader")
+        {
+            self.doubted = Some(((term, leader), false));
+        }
         match &mut self.doubted {
+            None if is_behind && self.serving != leadership => {
+                mark("core.member_not_level");
+                self.enter(None, host)
+            }
             None => self.enter(leadership, host),
             Some((_, true)) => {}
             Some((_, has_asked)) => {

@@ -11,6 +11,9 @@ use keelway_format::{Certified, Head, Member, NsId, PublicKey, Time};
 use keelway_marks::rule;
 use keelway_raft::Index;
 
+/// A follower that has checked all but so many committed batches is level. A busy leader makes them in about 60 ms.
+const LEVEL_WITHIN_BATCHES: Index = 16;
+
 impl Replica {
     fn checked_index(&self) -> Index {
         self.applied + self.checked as Index
@@ -24,7 +27,10 @@ impl Replica {
         let follows = self.raft.config().is_voter(me) && self.import.is_none() && !is_adrift;
         let can_serve = self.raft.is_leader() || follows;
         let leadership = self.raft.leader().filter(|_| can_serve).map(|leader| (self.raft.term(), leader));
-        self.frontend.serve_under(leadership, host);
+        let lacking = self.raft.leaders_commit().saturating_sub(self.checked_index());
+        let is_behind =
+            !self.raft.is_leader() && lacking > LEVEL_WITHIN_BATCHES && rule("core.members_serve_once_level");
+        self.frontend.serve_under(leadership, is_behind, host);
     }
 
     /// Takes on a gateway's requests. False if this member cannot serve.
@@ -185,7 +191,8 @@ impl Replica {
     pub(super) fn drive_frontend(&mut self, host: &mut Host) {
         self.update_frontend(host);
         let (checked, committed) = (self.checked_index(), self.raft.commit());
-        let progress = Progress { checked, signed: self.certifier.signed.max(committed), committed };
+        let progress =
+            Progress { checked, signed: self.certifier.signed.max(self.raft.leaders_commit()), committed };
         if let Some(at) = self.frontend.drive(progress, self.raft.config(), host) {
             self.due_by(at);
         }

@@ -57,6 +57,34 @@ fn a_member_that_lags_is_left_and_nothing_is_written_twice() {
 }
 
 #[test]
+fn a_member_that_returns_from_a_cut_serves_nobody_until_it_is_level() {
+    const SHUNNED: &str = "it offers nothing, and its site is served by the others";
+    for (rule, cut) in [("core.members_serve_once_level", B), ("core.returning_members_ask_any_leader", A)] {
+        needs(rule, SHUNNED, || {
+            let (mut stage, readers) = audience(three_sites(), GATEWAYS)?;
+            stage.isolate(&Vec::from_iter((cut..GATEWAYS.end).step_by(3)));
+            let user = stage.via(cut + 3);
+            let waiting = send_bid(&mut stage, user, "from the site that is cut off");
+            for _ in 0..60 {
+                stage.bid(C, "a price")?;
+                stage.run_for(ms(50))?;
+            }
+            stage.tell("the site returns, and its member is slow to check what it has missed");
+            stage.hold(cut, Lane::Cpu);
+            stage.take_letters();
+            stage.mend();
+            stage.run_for(ms(100))?;
+            let is_saved = matches!(stage.outcome(waiting), Some(Outcome::Saved(_)));
+            expect(count_sent(&mut stage, cut, "Serving") == 0 && is_saved, SHUNNED)?;
+            stage.release(cut);
+            keep_bidding(&mut stage, ms(5_000))?;
+            expect(pages_sent_for_a_bid(&mut stage, cut, &readers)? >= 4, "it is back at work")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
 fn a_frozen_or_dead_member_is_left_before_any_pulse_would_come() {
     needs("gateway.silent_members_are_left", "others take over", || {
         let (mut stage, readers) = audience(three_sites(), GATEWAYS)?;
