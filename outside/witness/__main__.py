@@ -23,6 +23,7 @@ from .load.cast import SDKS, SIDESHOWS
 from .load.client import Client, Stage
 from .load.rush import RATE_PER_PROCESS
 from .network import Network
+from .packets import enter_namespace
 from .play import play
 from .proofs import Directory
 from .record import LATEST, Clock, Trouble, clock_ms, load, now
@@ -61,6 +62,7 @@ NEEDED_OF_FAULT = {
     "fill": "not_yet: disk_full",
     "hub": "counted by nodes: visitors of hubs that then failed",
     "clocks": "counted by nodes: clock_faults",
+    "lossy": "counted by nodes: strands_added",
     "rekey": "answers since a key was replaced",
 }
 
@@ -87,6 +89,7 @@ def arguments() -> argparse.Namespace:
     add("--faults", type=words, help="the kinds of fault, if not all that the other flags allow")
     add("--power-cuts", action="store_true", help="as root: reboots also drop what was not flushed, and disks fill up")
     add("--clock-jumps", action="store_true", help="with libfaketime: the nodes' clocks jump")
+    add("--lossy", action="store_true", help="as root: links carry packets of 1,500 bytes, and lose some")
     add("--hubs", action="store_true", help="gateways use hubs and steer clients, however few they are")
     add("--relays", action="store_true", help="the hall's pages are so heavy that gateways pass them on")
     add("--upgrade-from", type=Path, metavar="BINARY", help="start as this build, whose command line stays in use")
@@ -101,11 +104,14 @@ def arguments() -> argparse.Namespace:
     args = parser.parse_args()
     usual = [fault.__name__ for fault in SURVIVABLE + ON_OWN_DISKS * args.power_cuts] + ["clocks"] * args.clock_jumps
     usual += ["hub"] * bool(args.hubs and args.sdks and args.nodes >= STEERING_NODES)
+    usual += ["lossy"] * args.lossy
     usual += ["rekey"] * (args.members >= 5)
     args.faults = [] if args.network else args.faults or usual
     for given, known in ((args.faults, KINDS), (args.sdks, SDKS), (args.sideshows, SIDESHOWS)):
         if unknown := {*given} - {*known}:
             parser.error(f"unknown: {', '.join(unknown)}; choose from {', '.join(known)}")
+    if ("lossy" in args.faults and not args.lossy) or (args.lossy and args.network):
+        parser.error("the fault `lossy` needs --lossy, and that needs a network of its own")
     # An earlier release knows only some of the load, and tickets take an operator's key.
     unfit = (
         ["lots", "batches", "withdrawals", "tickets", "workers"]
@@ -161,6 +167,7 @@ def record(args: argparse.Namespace, folder: Path) -> None:
         args.power_cuts,
         args.clock_jumps,
         args.hubs,
+        args.lossy,
         operator,
         args.roll_with and args.roll_with.resolve(),
     )
@@ -225,6 +232,8 @@ def main() -> int:
     args, start = arguments(), now()
     if args.judge:
         return not report(args.judge, args)
+    if args.lossy:
+        enter_namespace()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     folder = (args.record or Path(tempfile.mkdtemp(prefix="keelway-outside-"))).resolve()
     folder.mkdir(parents=True, exist_ok=not args.record)

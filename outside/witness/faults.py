@@ -15,6 +15,7 @@ from .load import cli
 from .load.client import ROOMS, STANDING, Client, Stuck
 from .load.http import BRIEFLY, BROKEN
 from .network import Network, Node
+from .packets import Packets
 from .proofs import Charter, Directory, bits, charter_name, prefix_text
 from .record import PROGRESS_LIMIT_S, Backlog, Counted, Fault, Outage, Replaced, Rushed, Trouble, Upgraded, now
 from .wire import data
@@ -31,6 +32,7 @@ COUNTERS = [
     "parcels_carried",
     "hubs_lost",
     "relayed_pages",
+    "strands_added",
 ]
 BACKLOG_WRITES, BACKLOG_PAYLOAD_BYTES, BACKLOG_LIFE_MS = 6000, 1000, 200_000
 """Twice the length of queue at which a leader starts to ration keys."""
@@ -323,6 +325,19 @@ async def cut(faults: Faults, target: Target) -> None:
         faults.cut(*shape)
         await faults.hold()
         faults.network.links.heal()
+
+
+async def lossy(faults: Faults, target: Target) -> None:
+    """Packets between sites are lost and reordered. Meanwhile the leader's side is cut off, and then killed."""
+    links = faults.network.links
+    assert isinstance(links, Packets)
+    for loss, jitter_s, further in ((0.01, 0, None), (0.03, 0.002, cut), (0.01, 0.02, kill), (0.1, 0, None)):
+        links.strain(loss, jitter_s)
+        await faults.hold()
+        if further:
+            await further(faults, await faults.aim(target.ns))
+        await faults.hold()
+    links.strain()
 
 
 async def followers(faults: Faults, target: Target) -> None:
@@ -636,5 +651,5 @@ ON_OWN_DISKS = [fill, overfill]
 BEFORE_UPGRADE = [f.__name__ for f in (kill, reboot, wipe, shuffle, carve, backlog)]
 """These leave the old build's disks with moves, splits and copied data."""
 KINDS: dict[str, Kind] = {
-    f.__name__: f for f in (*SURVIVABLE, *ON_OWN_DISKS, hub, clocks, upgrade, promote, rekey, rollback)
+    f.__name__: f for f in (*SURVIVABLE, *ON_OWN_DISKS, hub, lossy, clocks, upgrade, promote, rekey, rollback)
 }

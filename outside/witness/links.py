@@ -5,7 +5,7 @@ It listens at the address that the roster gives for each node, and knows the cal
 
 import asyncio
 import multiprocessing
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -20,14 +20,21 @@ def host_of(node: int) -> str:
 
 class Links:
     def __init__(self, ports: Sequence[int]) -> None:
+        self._start(len(ports), _main, [(ports, callee) for callee in range(len(ports))])
+
+    def _start(self, nodes: int, main: Callable[..., None], arguments: Sequence[tuple[Any, ...]]) -> None:
+        """Each process gets its arguments, and then the table of cuts."""
         context = multiprocessing.get_context("spawn")
-        self._count = len(ports)
-        self._cut = context.RawArray("b", self._count**2)
-        self._processes = [
-            context.Process(target=_main, args=(ports, callee, self._cut), daemon=True) for callee in range(len(ports))
-        ]
+        self._count = nodes
+        self._cut = context.RawArray("b", nodes**2)
+        self._processes = [context.Process(target=main, args=(*own, self._cut), daemon=True) for own in arguments]
         for process in self._processes:
             process.start()
+
+    @staticmethod
+    def address_of(node: int) -> str:
+        """The one that the roster has."""
+        return "127.0.0.1"
 
     def cut(self, senders: Iterable[int], receivers: Sequence[int]) -> None:
         """Holds back all bytes, silently, as a lost route does. They arrive late if the link outlives the cut."""

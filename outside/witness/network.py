@@ -19,6 +19,7 @@ import tomli_w
 from .disks import Disk
 from .links import Links, host_of
 from .load.client import OPERATOR
+from .packets import Packets
 
 REPAIR = {"review_every": "1s", "dead_after": "6s"}
 """So short that self-repair runs in the midst of other faults."""
@@ -52,7 +53,9 @@ def _free_ports(claims: ExitStack) -> Iterator[int]:
 
 
 class Node:
-    def __init__(self, binary: Path, home: Path, notes: Path, index: int, ports: Iterator[int], disk: bool) -> None:
+    def __init__(
+        self, binary: Path, home: Path, notes: Path, index: int, ports: Iterator[int], disk: bool, host: str
+    ) -> None:
         self.binary, self.index, self.name, self.port = binary, index, f"node{index + 1}", next(ports)
         clients, admin, operator = f"127.0.0.1:{next(ports)}", f"127.0.0.1:{next(ports)}", f"operator{index + 1}"
         self.url, self.admin = f"http://{clients}", f"http://{admin}"
@@ -61,7 +64,7 @@ class Node:
         self.notes.mkdir()
         self.disk = Disk(self.folder) if disk else None
         self.data, self.config = (self.disk.root if self.disk else self.folder) / "data", self.folder / "node.toml"
-        peers = {"listen": f"{host_of(index)}:{self.port}", "advertise": f"127.0.0.1:{self.port}"}
+        peers = {"listen": f"{host_of(index)}:{self.port}", "advertise": f"{host}:{self.port}"}
         settings = {
             **{"network_file": str(home / "network.bin"), "data": str(self.data), "notes": str(self.notes)},
             **{"peers": peers | {"dial_from": host_of(index)}, "repair": REPAIR},
@@ -149,6 +152,7 @@ class Network:
         power_cuts: bool,
         clock_jumps: bool,
         hubs: bool,
+        lossy: bool,
         ticket_issuer: bytes,
         neighbour: Path | None,
     ) -> None:
@@ -158,13 +162,14 @@ class Network:
             (home / "keys").mkdir(parents=True)
             (home / "keys" / f"{OPERATOR}.key").touch(0o600)
             (home / "keys" / f"{OPERATOR}.key").write_text(ticket_issuer.hex())
-        self.nodes = [Node(binary, home, self.notes, index, ports, power_cuts) for index in range(nodes)]
+        address_of = (Packets if lossy else Links).address_of
+        self.nodes = [Node(binary, home, self.notes, at, ports, power_cuts, address_of(at)) for at in range(nodes)]
         keelway = partial(_keelway, binary, home)
         keelway("key", "new", "steward")
         terms = ["--stewards", "steward", "--members", str(members), "--out", str(home / "network.bin")]
         terms += ["--no-tickets"] * (not ticket_issuer)
         self.id = keelway("network", "found", *(node.folder / "card.toml" for node in self.nodes), *terms)
-        self.links = Links([node.port for node in self.nodes])
+        self.links = Packets(nodes, SITES) if lossy else Links([node.port for node in self.nodes])
         try:
             for node in self.nodes:
                 if clock_jumps:
