@@ -104,8 +104,8 @@ impl Open {
             })?;
             *reserved = len;
         }
-        self.file.write_all_at(bytes, offset)?;
-        self.file.sync_data()
+        drop(reserved);
+        self.file.write_all_at(bytes, offset)
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Option<Bytes>> {
@@ -156,6 +156,10 @@ impl Files for Folder {
     }
 
     fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
+        self.change(segment, |open| open.write(offset.into(), bytes).and_then(|()| open.file.sync_data()))
+    }
+
+    fn write_plainly(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
         self.change(segment, |open| open.write(offset.into(), bytes))
     }
 

@@ -14,6 +14,7 @@ use crate::frontend::CERTIFICATE_WAIT;
 use crate::host::Host;
 use crate::job::Work;
 use crate::messages::batch::Batch;
+use crate::messages::record::{BatchHeads, UncheckedHeads};
 use crate::reads::root_at;
 use foldhash::HashMap;
 use keelway_format::{
@@ -28,6 +29,7 @@ use std::time::Duration;
 
 /// The most certificates that are kept for batches which this member has yet to apply.
 const MAX_EARLY: usize = 1024;
+const PROVED_IN_A_TURN: usize = 16;
 /// A search begins this long after a certificate was missed. By then a busy namespace has a later one.
 const SEARCH_AFTER: Duration = Duration::from_millis(500);
 /// A search that has found anything is made again after this, and after twice as long each time up to the second.
@@ -51,11 +53,26 @@ pub struct Signed {
     certificate: Arc<Certificate>,
     /// The network under which to check the signatures, unless this member has checked them already.
     unchecked: Option<NsId>,
+    is_journalled: bool,
 }
 
 impl Signed {
     pub(crate) fn is_from_leader(&self) -> bool {
         self.unchecked.is_some()
+    }
+
+    /// A record for the journal, if the heads are few enough to be proved in a turn.
+    pub(crate) fn journal(&mut self) -> Option<UncheckedHeads> {
+        let few = Some(&self.stated.heads).filter(|heads| heads.len() <= PROVED_IN_A_TURN)?;
+        let heads = Vec::from_iter(few.iter().map(|&(position, head)| self.certify(position, head)));
+        let record = UncheckedHeads::new(BatchHeads::pack(&heads).pop()?, &self.claims()?);
+        self.is_journalled = true;
+        Some(record)
+    }
+
+    fn certify(&self, position: u32, item: Head) -> Certified<Head> {
+        let (proof, certificate) = (self.stated.tree.prove([position]), self.certificate.clone());
+        Certified { item, position, proof, certificate }
     }
 
     /// The signatures that are still to be checked. None if they could not be a majority.
@@ -87,20 +104,18 @@ fn longest(batches: &[Signed]) -> Vec<(&Signed, u32, Head)> {
 }
 
 /// The longest head of each namespace whose certificate is good. Their signatures are checked together, and the
-/// others' only if one of those is false.
-pub(crate) fn prove(mut batches: Vec<Signed>) -> Vec<Certified<Head>> {
+/// others' only if one of those is false. Returns those that the journal has already, and the rest.
+pub(crate) fn prove(mut batches: Vec<Signed>) -> (Vec<Certified<Head>>, Vec<Certified<Head>>) {
     let mut heads = longest(&batches);
     if !are_good(heads.chunk_by(|a, b| std::ptr::eq(a.0, b.0)).map(|heads| heads[0].0)) {
         batches.retain(|batch| are_good([batch]));
         heads = longest(&batches);
     }
-    let certify = |(Signed { stated, certificate, .. }, position, item): (&Signed, _, _)| Certified {
-        item,
-        position,
-        proof: stated.tree.prove([position]),
-        certificate: certificate.clone(),
+    let certify = |is_journalled| {
+        let heads = heads.iter().filter(|(batch, ..)| batch.is_journalled == is_journalled);
+        heads.map(|&(batch, position, head)| batch.certify(position, head)).collect()
     };
-    heads.into_iter().map(certify).collect()
+    (certify(true), certify(false))
 }
 
 /// The charter under which another member's head must be signed. A committee that a decree has replaced proves nothing
@@ -215,7 +230,10 @@ impl Heads {
             let ((_, stated), unchecked) =
                 (waiting.remove(), (!is_checked).then(|| host.directory.network()));
             self.settle(&stated);
-            host.storage.keep_heads(Signed { stated, certificate, unchecked });
+            host.storage.keep_heads(
+                Signed { stated, certificate, unchecked, is_journalled: false },
+                host.now.elapsed,
+            );
         }
     }
 

@@ -7,7 +7,7 @@ use crate::spaces::{Loaded, Lookup};
 use crate::upkeep::{Chore, Finished, grounds};
 use crate::{checks, heads};
 use keelway_format::{Certified, Charter, Hash, Head, NsId, Prefix, Seq, Time};
-use keelway_store::{Disk, Flush, Pos, StoreError, Update};
+use keelway_store::{Disk, Flush, PlainWrite, Pos, StoreError, Update};
 
 /// The kind of thread that a job wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,6 +20,7 @@ pub enum Lane {
 
 pub enum Work {
     Flush(Flush),
+    PlainWrite(PlainWrite),
     /// Has the next start gated, and fails with this reason.
     Renounce(&'static str),
     /// With the heads that it is to store, once they are proved.
@@ -68,6 +69,7 @@ pub enum Work {
 
 pub enum Outcome {
     Flushed(Pos),
+    Written,
     /// Each with whether the index needs tending.
     Updated(crate::storage::Updated),
     Tended(bool),
@@ -104,7 +106,7 @@ fn load(disk: &Disk, network: NsId, lookups: &[Lookup]) -> Result<Outcome, Store
 impl Work {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Flush(_) | Self::Renounce(_) => Lane::Journal,
+            Self::Flush(_) | Self::PlainWrite(_) | Self::Renounce(_) => Lane::Journal,
             Self::Update(..) | Self::Tend => Lane::Index,
             Self::Chore(chore) if chore.writes() => Lane::Index,
             Self::CheckBatches(_) | Self::CheckEnds { .. } => Lane::Cpu,
@@ -141,13 +143,19 @@ impl Work {
     pub fn run(self, disk: &Disk) -> Result<Outcome, StoreError> {
         Ok(match self {
             Self::Flush(flush) => Outcome::Flushed(flush.run(disk)?),
+            Self::PlainWrite(write) => {
+                write.run(disk);
+                Outcome::Written
+            }
             Self::Renounce(why) => {
                 keelway_store::renounce_start(disk)?;
                 return Err(StoreError::Renounced(why));
             }
             Self::Update(mut update, signed) => {
-                update.heads.extend(heads::prove(signed));
+                let (journalled, others) = heads::prove(signed);
+                update.heads.extend(others);
                 let heads = crate::messages::record::BatchHeads::pack(&update.heads);
+                update.heads.extend(journalled);
                 update.run(disk)?;
                 Outcome::Updated(crate::storage::Updated { needs_tending: disk.index.needs_tending(), heads })
             }

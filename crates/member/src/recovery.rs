@@ -5,7 +5,7 @@
 
 use super::bodies::Bodies;
 use crate::admission::Standing;
-use crate::messages::record::{BatchHeads, Checkpoint, Origin, Record, Row, Step};
+use crate::messages::record::{Checkpoint, Origin, Record, Row, Step};
 use crate::replica::Saved;
 use crate::storage::Placed;
 use crate::upkeep::Retentions;
@@ -152,8 +152,8 @@ impl Recovered {
                 return Ok(());
             }
             Record::Heads(filed, _) if filed == epoch => return Ok(()),
-            Record::Heads(_, batches) => {
-                batches.into_iter().flat_map(BatchHeads::unpack).for_each(|head| self.heads.add(head));
+            record @ (Record::Heads(..) | Record::UncheckedHeads(_)) => {
+                record.heads().for_each(|head| self.heads.add(head));
                 return Ok(());
             }
             Record::Piece { offset, is_last } => {

@@ -4,8 +4,12 @@
 //! An update changes the index in memory. Every so often one also begins a checkpoint, which is written
 //! in short steps between the updates. A restart replays the journal from the last checkpoint.
 //!
-//! Commits and certified heads ride on the next flush, or get one of their own after a lull. A node that seldom flushes
-//! files a batch's heads at once, so that they share that flush with its commit.
+//! A little data calls for no update before the next checkpoint. [`Notices`] decides when commits and certified heads
+//! get a flush of their own.
+
+mod notices;
+
+pub(crate) use notices::Stake;
 
 use super::bodies::Bodies;
 use crate::Tuning;
@@ -16,14 +20,14 @@ use crate::messages::record::{BatchHeads, Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use foldhash::HashMap;
-use keelway_flow::{Budget, Rate};
 use keelway_format::{Certified, Head, NsId, Prefix, Seq, Time, encode};
-use keelway_marks::rule;
+use keelway_marks::{mark, rule};
 use keelway_raft::{Index, Term};
 use keelway_recover::UnfiledHeads;
 use keelway_roster::version::{FIRST, Version};
 use keelway_store::{Growth, Journal, Pos, Remains, Removal, Segment, Update};
-use std::collections::{BTreeMap, BTreeSet};
+use notices::{Due, Notices};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// An update of this many entries, or of this many namespaces, goes out at once, so that none takes long.
@@ -40,13 +44,11 @@ const UNFLUSHED_BYTES: usize = 64 << 20;
 const CHECKPOINT_BYTES: u64 = 32 << 20;
 /// and this long after the first update that the last one lacks.
 pub const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
-/// A commit waits this long for a flush to ride on, and so many times as long as the last flush took. One that holds
-/// nothing but commits can hold up a write or a vote.
-const COMMIT_LULL: Duration = Duration::from_millis(5);
-const COMMIT_LULL_FLUSHES: u32 = 2;
-/// A node that flushes less than this is calm,
-const CALM_FLUSHES: Rate = Rate::new(40, 8);
-/// unless its tuning lets updates wait for this long.
+/// An update of less data than this, and of nothing else, waits up to [`LIGHT_WAITS`] times as long as usual.
+const LIGHT_ENTRIES: usize = 256;
+const LIGHT_BYTES: u64 = 1 << 20;
+const LIGHT_WAITS: u32 = 40;
+/// No update is made early to save a flush if the tuning lets updates wait for this long.
 const PATIENT_INDEX: Duration = Duration::from_secs(1);
 /// Only the list of a committee's children can make a record this long.
 const PIECE_BYTES: usize = keelway_store::RECORD_BYTES / 2;
@@ -85,17 +87,12 @@ pub struct Storage {
     /// No entry that waits to be applied is to stay before this segment.
     pub(crate) left_behind: Segment,
     flushing_since: Option<Duration>,
-    last_flush: Duration,
-    flushes: Budget,
-    /// Of the records past `flushed`, and of those that the flush that is out holds.
+    /// Of the records that call for a flush and lie past `flushed`, and of those that the flush that is out holds.
     unflushed_bytes: usize,
     flushing_bytes: usize,
-    /// The commits and heads that the journal does not show yet, and when they get a flush of their own.
-    commits: BTreeMap<Prefix, (Index, Term)>,
-    filed_heads: Vec<Record>,
-    commits_due: Option<Duration>,
-    /// Whether a leader has waited for a lull before it sent them, so that they need not wait for another.
-    have_had_lull: bool,
+    notices: Notices,
+    /// The epoch from which the index shows a version whose recoveries keep a survivor's last batches.
+    tails_from: Option<u64>,
     /// Why this start is to end, in place of the next flush.
     renounced: Option<&'static str>,
     /// The next update, which gathers until it is due.
@@ -109,6 +106,12 @@ pub struct Storage {
     last_growth: (usize, Duration),
     dirty_since: Option<Duration>,
     dirty: bool,
+    /// The same for changes that can wait longer, and where the journal ended at the last update.
+    stale_since: Option<Duration>,
+    stale: bool,
+    updated_to: Pos,
+    /// Whether the next update has heads that the journal lacks.
+    has_bare_heads: bool,
     hurried: bool,
     updating: Option<Updating>,
     /// Where the journal ended when the last checkpoint began, and when the next is due, if any is.
@@ -139,19 +142,16 @@ impl Storage {
         Self {
             replayed: (heads, journal.end()),
             flushed: journal.end(),
+            updated_to: journal.end(),
             journal,
             bodies,
             has_strays_at: None,
             left_behind: Segment(0),
             flushing_since: None,
-            last_flush: Duration::ZERO,
-            flushes: Budget::default(),
             unflushed_bytes: 0,
             flushing_bytes: 0,
-            commits: BTreeMap::new(),
-            filed_heads: Vec::new(),
-            commits_due: None,
-            have_had_lull: false,
+            notices: Notices::default(),
+            tails_from: None,
             renounced: None,
             next,
             next_heads: Vec::new(),
@@ -162,6 +162,9 @@ impl Storage {
             dirty_since: None,
             // A restart calls for a checkpoint. Without one, a resting node reads the same segments at every start.
             dirty: epoch > 0,
+            stale_since: None,
+            stale: false,
+            has_bare_heads: false,
             hurried: false,
             updating: None,
             checkpointed: Pos(0),
@@ -191,6 +194,23 @@ impl Storage {
             self.append(&Record::DataVersion(version), Bytes::new());
             self.put(Row::DataVersion, &version);
         }
+    }
+
+    /// The last checkpoint shows a version whose recoveries keep a survivor's last batches.
+    pub fn has_stored_tail_version(&mut self) {
+        self.tails_from = Some(0);
+    }
+
+    /// The network has reached such a version. A backup goes by the last checkpoint, so that must show it.
+    pub(crate) fn store_tail_version(&mut self) {
+        if self.tails_from.is_none() {
+            self.tails_from = Some(self.sync());
+        }
+    }
+
+    fn keeps_tails(&self) -> bool {
+        self.tails_from.is_some_and(|epoch| epoch <= self.synced)
+            || !rule("core.commits_wait_for_the_version")
     }
 
     pub fn append(&mut self, record: &Record, body: Bytes) -> Placed {
@@ -224,41 +244,23 @@ impl Storage {
     }
 
     /// Has the journal show that an entry is committed, so that a restart can apply it with no leader, and a recovery
-    /// can keep it. If it commits nothing that a recovery could keep, it calls for no flush of its own.
-    pub(crate) fn note_commit(
-        &mut self,
-        committee: Prefix,
-        at: (Index, Term),
-        has_news: bool,
-        now: Duration,
-    ) {
-        if rule("core.commits_are_journalled") {
-            self.commits.insert(committee, at);
-            if has_news || !rule("core.empty_commits_wait") {
-                self.flush_after_lull(now);
-            }
-        }
+    /// can keep it.
+    pub(crate) fn note_commit(&mut self, committee: Prefix, at: (Index, Term), stake: Stake, now: Duration) {
+        let stake = if stake == Stake::Withheld && !self.keeps_tails() { Stake::Loss } else { stake };
+        self.notices.add_commit(committee, at, stake, now);
     }
 
-    fn flush_after_lull(&mut self, now: Duration) {
-        let lull = COMMIT_LULL + COMMIT_LULL_FLUSHES * self.last_flush;
-        let beats_checkpoint = lull < CHECKPOINT_AFTER && rule("core.commits_are_flushed_soon");
-        self.commits_due = self.commits_due.or(beats_checkpoint.then_some(now + lull));
-    }
-
-    fn journal_commits(&mut self) {
-        (self.commits_due, self.have_had_lull) = (None, false);
-        while let Some((committee, (index, term))) = self.commits.pop_first() {
-            self.append(&Record::Replica(committee, Step::Commit { index, term }), Bytes::new());
-        }
-        for heads in std::mem::take(&mut self.filed_heads) {
-            self.append(&heads, Bytes::new());
-        }
+    /// Appends a record that calls for no flush by itself.
+    fn append_notice(&mut self, record: &Record) {
+        self.raise(record.since());
+        let unflushed_bytes = self.unflushed_bytes;
+        self.append(record, Bytes::new());
+        self.unflushed_bytes = unflushed_bytes;
     }
 
     /// The replica is gone, so no later record may name it.
     pub fn leave(&mut self, committee: &Prefix) {
-        self.commits.remove(committee);
+        self.notices.leave(committee);
         self.touch();
     }
 
@@ -293,8 +295,10 @@ impl Storage {
             None => self.next_grown.push(grown),
         }
         self.next.heads.extend(self.replayed.0.of(growth.ns, &growth.tree).cloned());
+        let is_light = self.next_entries < LIGHT_ENTRIES && self.end().0 - self.updated_to.0 < LIGHT_BYTES;
+        self.dirty |= !is_light || !growth.policy.is_empty();
         self.next.growths.push(growth);
-        self.touch();
+        self.touch_lightly();
     }
 
     pub fn replayed_heads(&self) -> &UnfiledHeads {
@@ -302,10 +306,22 @@ impl Storage {
     }
 
     /// Stores the certified heads of an applied batch.
-    pub(crate) fn keep_heads(&mut self, signed: Signed) {
-        self.have_had_lull |= signed.is_from_leader();
+    pub(crate) fn keep_heads(&mut self, mut signed: Signed, now: Duration) {
+        self.notices.have_had_lull |= signed.is_from_leader();
+        let is_at_once =
+            self.keeps_tails() && self.notices.is_calm(now) && rule("core.few_heads_need_no_update");
+        if let Some(heads) = is_at_once.then(|| signed.journal()).flatten() {
+            // An update that is sealed from now on holds these heads, and no start reads the journal from before it.
+            if rule("core.heads_are_journalled") {
+                self.append_notice(&Record::UncheckedHeads(heads));
+                self.notices.write_now(now);
+            }
+            self.touch_lightly();
+        } else {
+            self.has_bare_heads = true;
+            self.touch();
+        }
         self.next_heads.push(signed);
-        self.touch();
     }
 
     /// Stores a head that catch-up has checked, and whose entries it has applied.
@@ -375,12 +391,18 @@ impl Storage {
         self.dirty = true;
     }
 
+    /// As [`Storage::touch`], for a change that only a checkpoint or a [reader](Storage::hurry) waits for.
+    pub(crate) fn touch_lightly(&mut self) {
+        self.stale = true;
+        self.dirty |= !rule("core.light_updates_wait");
+    }
+
     /// Returns the epoch at which the index holds all that is applied now, and gets there soon.
     pub fn hurry(&mut self) -> u64 {
         if self.next.growths.is_empty() && self.next.remains.is_empty() && self.next_heads.is_empty() {
             return self.next.epoch - 1;
         }
-        self.hurried = true;
+        (self.hurried, self.dirty) = (true, true);
         self.next.epoch
     }
 
@@ -412,9 +434,16 @@ impl Storage {
     }
 
     /// Whether the caller should put its checkpoint's rows and call [`Storage::seal`].
-    pub fn is_update_due(&mut self, now: Duration, tuning: &Tuning) -> bool {
+    /// A checkpoint that is not yet planned comes later by `stagger`.
+    pub fn is_update_due(&mut self, now: Duration, stagger: Duration, tuning: &Tuning) -> bool {
         if self.dirty {
             self.dirty_since.get_or_insert(now);
+        }
+        if self.stale {
+            self.stale_since.get_or_insert(now);
+        }
+        if self.dirty || self.stale {
+            self.checkpoint_at.get_or_insert(now + CHECKPOINT_AFTER + stagger);
         }
         if self.last_growth.0 != self.next_entries {
             self.last_growth = (self.next_entries, now);
@@ -422,9 +451,8 @@ impl Storage {
         let large = self.next_entries >= UPDATE_ENTRIES
             || self.next_grown.len() >= UPDATE_NAMESPACES
             || self.next_weight() >= tuning.index_backlog_entries;
-        let saves_flush = self.commits_due.is_some()
-            && !self.next_heads.is_empty()
-            && !self.flushes.is_spent(CALM_FLUSHES, now)
+        let saves_flush = self.has_bare_heads
+            && self.notices.awaits_heads(now)
             && tuning.index_every < PATIENT_INDEX
             && rule("core.heads_share_the_commits_flush");
         let is_early = self.dirty && (self.hurried || large || saves_flush);
@@ -432,17 +460,16 @@ impl Storage {
     }
 
     /// `pinned` is the first record that some replica has yet to apply, and `unapplied` has the bodies of all such.
-    /// A checkpoint that is not yet planned comes later by `stagger`.
-    pub fn seal(&mut self, now: Duration, stagger: Duration, pinned: Option<Pos>, unapplied: &BTreeSet<Pos>) {
+    pub fn seal(&mut self, now: Duration, pinned: Option<Pos>, unapplied: &BTreeSet<Pos>) {
         let epoch = self.next.epoch;
         let mut update = std::mem::replace(&mut self.next, empty_update(epoch + 1));
         update.replay_from = self.end();
         update.strays = self.bodies.take_strays(unapplied);
         self.has_strays_at = (!update.strays.is_empty()).then_some(epoch).or(self.has_strays_at);
-        let due = *self.checkpoint_at.get_or_insert(now + CHECKPOINT_AFTER + stagger);
-        if update.sync || due <= now || self.end().0 - self.checkpointed.0 >= CHECKPOINT_BYTES {
+        let is_due = self.checkpoint_at.is_some_and(|due| due <= now);
+        if update.sync || is_due || self.end().0 - self.checkpointed.0 >= CHECKPOINT_BYTES {
             (update.checkpoint, self.checkpointed, self.checkpoint_at) = (true, self.end(), None);
-            self.filed_heads.clear();
+            self.notices.filed_heads.clear();
         }
         let mut grown = std::mem::take(&mut self.next_grown);
         self.places = HashMap::default();
@@ -455,6 +482,8 @@ impl Storage {
         let (sync, held) = (update.sync, Some((update, std::mem::take(&mut self.next_heads))));
         self.updating = Some(Updating { pinned, sync, held, grown });
         (self.next_entries, self.dirty, self.dirty_since, self.hurried) = (0, false, None, false);
+        (self.stale, self.stale_since, self.has_bare_heads, self.updated_to) =
+            (false, None, false, self.end());
     }
 
     /// Stops the node, and has its next start gated, because a batch on its disk is invalid for this reason.
@@ -463,16 +492,8 @@ impl Storage {
     }
 
     pub fn dispatch(&mut self, now: Duration, out: &mut Outbox) {
-        let is_due = self.unflushed_bytes > 0 || self.commits_due.is_some_and(|due| due <= now);
-        if self.flushing_since.is_none() && is_due {
-            self.journal_commits();
-        }
-        if self.flushing_since.is_none()
-            && let Some(work) =
-                self.renounced.map(Work::Renounce).or_else(|| self.journal.take().map(Work::Flush))
-        {
-            (self.flushing_since, self.flushing_bytes) = (Some(now), self.unflushed_bytes);
-            out.job(work);
+        if self.flushing_since.is_none() {
+            self.write_journal(now, out);
         }
         if let Some(updating) = self.updating.as_mut().filter(|_| !self.lent)
             && let Some((update, heads)) =
@@ -487,9 +508,30 @@ impl Storage {
         }
     }
 
+    fn write_journal(&mut self, now: Duration, out: &mut Outbox) {
+        let held = self.updating.as_ref().and_then(|updating| updating.held.as_ref());
+        let is_awaited = self.unflushed_bytes > 0
+            || self.renounced.is_some()
+            || held.is_some_and(|(update, _)| update.replay_from > self.flushed);
+        let Some(due) = is_awaited.then_some(Due::Flush).or(self.notices.due(now)) else { return };
+        self.notices.take().iter().for_each(|record| self.append_notice(record));
+        if due == Due::PlainWrite
+            && let Some(write) = self.journal.plain_write()
+        {
+            mark("core.plain_write");
+            return out.job(Work::PlainWrite(write));
+        }
+        self.notices.flush_begins();
+        if let Some(work) =
+            self.renounced.map(Work::Renounce).or_else(|| self.journal.take().map(Work::Flush))
+        {
+            (self.flushing_since, self.flushing_bytes) = (Some(now), self.unflushed_bytes);
+            out.job(work);
+        }
+    }
+
     pub fn on_flushed(&mut self, to: Pos, now: Duration) {
-        self.last_flush = self.flush_age(now);
-        self.flushes.spend(CALM_FLUSHES, now);
+        self.notices.flush_ends(self.flush_age(now), now);
         (self.flushed, self.flushing_since) = (to, None);
         self.unflushed_bytes -= self.flushing_bytes;
     }
@@ -507,17 +549,13 @@ impl Storage {
             self.synced = self.indexed;
             self.append(&Record::Needs { epoch: self.synced }, Bytes::new());
         } else if !heads.is_empty() && rule("core.heads_are_journalled") {
-            self.filed_heads.push(Record::Heads(self.indexed, heads));
-            if self.have_had_lull && self.last_flush < COMMIT_LULL {
-                self.commits_due = self.commits_due.map(|_| now);
-            }
-            self.flush_after_lull(now);
+            self.notices.add_filed(Record::Heads(self.indexed, heads), now);
         }
         updating.grown
     }
 
     pub fn deadline(&self, tuning: &Tuning) -> Option<Duration> {
-        let commits_due = self.commits_due.filter(|_| self.flushing_since.is_none());
+        let commits_due = self.notices.deadline().filter(|_| self.flushing_since.is_none());
         self.update_at(tuning).into_iter().chain(commits_due).min()
     }
 
@@ -527,7 +565,12 @@ impl Storage {
             true => (since + SCATTERED_WAITS * every).min(self.last_growth.1 + every),
             false => since + every,
         });
-        update_at.into_iter().chain(self.checkpoint_at).min().filter(|_| self.updating.is_none())
+        let light_at = self.stale_since.map(|since| since + LIGHT_WAITS * every);
+        [update_at, light_at, self.checkpoint_at]
+            .into_iter()
+            .flatten()
+            .min()
+            .filter(|_| self.updating.is_none())
     }
 }
 

@@ -26,8 +26,12 @@ pub struct Flush {
     parts: Vec<Part>,
 }
 
-/// A flush's records for one segment.
+/// Records that should outlast the process before their flush comes.
 #[derive(Debug)]
+pub struct PlainWrite(Part);
+
+/// A flush's records for one segment.
+#[derive(Clone, Debug)]
 struct Part {
     header: Header,
     is_new_segment: bool,
@@ -91,6 +95,25 @@ impl Journal {
     /// none may run after one has failed.
     pub fn take(&mut self) -> Option<Flush> {
         (!self.waiting.is_empty()).then(|| Flush { parts: std::mem::take(&mut self.waiting) })
+    }
+
+    /// The records that [`Journal::take`] would return, unless they begin a segment. Every flush so far must have ended.
+    ///
+    /// The next flush writes the same bytes again, so the two may run in either order. They must hold no payload, which
+    /// a late write could bring back after it was erased.
+    pub fn plain_write(&self) -> Option<PlainWrite> {
+        match &self.waiting[..] {
+            [part] if !part.is_new_segment => Some(PlainWrite(part.clone())),
+            _ => None,
+        }
+    }
+}
+
+impl PlainWrite {
+    /// It promises nothing, so it leaves any error for the flush to meet.
+    pub fn run(self, disk: &Disk) {
+        let Self(part) = self;
+        _ = disk.files.write_plainly(part.header.segment, part.from.offset(), &part.encode());
     }
 }
 

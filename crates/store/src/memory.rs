@@ -143,7 +143,8 @@ impl Memory {
         self.crash();
         let (host, mut rng) = (&mut *self.host(), ChaCha8Rng::seed_from_u64(seed));
         host.notes.clear();
-        for (segment, offset, old) in std::mem::take(&mut host.unsynced_bytes) {
+        // The latest first, so that a write which is undone shows the one that it covered.
+        for (segment, offset, old) in std::mem::take(&mut host.unsynced_bytes).into_iter().rev() {
             let Some(bytes) = host.data.segments.get_mut(&segment).and_then(|bytes| bytes.get_mut(offset..))
             else {
                 continue;
@@ -263,6 +264,24 @@ impl Files for Memory {
     }
 
     fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
+        self.write_plainly(segment, offset, bytes)?;
+        let (host, segment) = (&mut *self.host(), self.place(segment));
+        if host.is_dead || host.is_failing {
+            return Err(StoreError::Io("a flush failed".into()));
+        }
+        let range = offset as usize..offset as usize + bytes.len();
+        host.unsynced_bytes.retain(|(other, start, old)| {
+            *other != segment || *start < range.start || range.end < start + old.len()
+        });
+        for (_, start, old) in host.unsynced_bytes.iter_mut().filter(|(other, ..)| *other == segment) {
+            for at in range.start.max(*start)..range.end.min(*start + old.len()) {
+                old[at - *start] = bytes[at - range.start];
+            }
+        }
+        Ok(())
+    }
+
+    fn write_plainly(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
         let (host, segment) = (&mut *self.host(), self.place(segment));
         host.begin_change()?;
         let range = offset as usize..offset as usize + bytes.len();
@@ -270,17 +289,8 @@ impl Files for Memory {
         self.check_room(host, range.end.saturating_sub(len))?;
         let file = host.data.segments.entry(segment).or_default();
         file.resize(len.max(range.end), 0);
-        let old = file[range.clone()].to_vec();
-        file[range.clone()].copy_from_slice(bytes);
-        if host.is_dead || host.is_failing {
-            host.unsynced_bytes.push((segment, range.start, old));
-            return Err(StoreError::Io("a flush failed".into()));
-        }
-        for (_, start, old) in host.unsynced_bytes.iter_mut().filter(|(other, ..)| *other == segment) {
-            for at in range.start.max(*start)..range.end.min(*start + old.len()) {
-                old[at - *start] = file[at];
-            }
-        }
+        host.unsynced_bytes.push((segment, range.start, file[range.clone()].to_vec()));
+        file[range].copy_from_slice(bytes);
         Ok(())
     }
 

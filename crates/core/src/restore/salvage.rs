@@ -6,7 +6,7 @@
 use borsh::BorshDeserialize;
 use keelway_format::{Era, Prefix};
 use keelway_member::messages::batch::Batch;
-use keelway_member::messages::record::{BatchHeads, Checkpoint, Record, Step};
+use keelway_member::messages::record::{Checkpoint, Record, Step};
 use keelway_raft::{Index, Term};
 use keelway_recover::UnfiledHeads;
 use keelway_store::{Disk, Salvaged, StoreError};
@@ -66,11 +66,8 @@ impl Salvage {
         let (committee, step) = match Record::deserialize(&mut rest) {
             Ok(Record::Replica(committee, step)) => (committee, step),
             Ok(Record::Copy(committee, step)) if is_listed => (committee, step),
-            Ok(Record::Heads(_, batches)) if is_sound => {
-                return batches
-                    .into_iter()
-                    .flat_map(BatchHeads::unpack)
-                    .for_each(|head| self.heads.add(head));
+            Ok(record @ (Record::Heads(..) | Record::UncheckedHeads(_))) if is_sound => {
+                return record.heads().for_each(|head| self.heads.add(head));
             }
             // No batch is in pieces.
             Ok(Record::Piece { .. }) | Err(_) => return self.losses += 1,
@@ -79,7 +76,8 @@ impl Salvage {
                 | Record::DataVersion(_)
                 | Record::Needs { .. }
                 | Record::Copy(..)
-                | Record::Heads(..),
+                | Record::Heads(..)
+                | Record::UncheckedHeads(_),
             ) => return,
         };
         let log = self.logs.entry(committee).or_default();

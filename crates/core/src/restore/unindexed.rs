@@ -12,7 +12,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use keelway_format::{Certified, Era, Head, NsId, Prefix, Run, Seq, Write};
 use keelway_member::messages::batch::{Batch, Op, Section};
-use keelway_member::messages::record::{BatchHeads, Record, Step};
+use keelway_member::messages::record::{Record, Step};
 use keelway_raft::Index;
 use keelway_recover::{Committed, Unapplied};
 use keelway_store::{self as store, Disk, Salvaged, StoreError};
@@ -64,7 +64,9 @@ impl Search<'_> {
         };
         let mut rest = &bytes[..];
         let (before, after) = match Record::deserialize(&mut rest) {
-            Ok(Record::Heads(_, batches)) if is_sound => return self.take_heads(batches),
+            Ok(record @ (Record::Heads(..) | Record::UncheckedHeads(_))) if is_sound => {
+                return self.take_heads(record);
+            }
             Ok(Record::Import) => {
                 self.take_batch(&Batch::parse(bytes.slice_ref(rest)).unwrap_or_default(), is_sound);
                 (None, None)
@@ -139,8 +141,8 @@ impl Search<'_> {
         }
     }
 
-    fn take_heads(&mut self, batches: Vec<BatchHeads>) {
-        for head in batches.into_iter().flat_map(BatchHeads::unpack) {
+    fn take_heads(&mut self, record: Record) {
+        for head in record.heads() {
             self.see_era(head.certificate.statement.era());
             if let Some(found) = self.found(head.item.ns).filter(|found| Some(head.item.size) > found.indexed)
             {

@@ -6,9 +6,10 @@
 use super::ledger::Ledger;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Author, Certificate, Certified, Charter, Era, Hash, Head, Member, NsId, Prefix, Proof, PublicKey, Seq,
-    Time,
+    Author, Certificate, Certified, Charter, Claim, Era, Hash, Head, Member, NsId, Prefix, Proof, PublicKey,
+    Purpose, Seq, Time, verify_each,
 };
+use keelway_marks::rule;
 use keelway_raft::{Base, Config, Index, Term, Vote};
 use keelway_roster::version::{FIRST, V0_6, Version};
 use keelway_store::Pos;
@@ -35,9 +36,21 @@ pub enum Record {
     Heads(u64, Vec<BatchHeads>),
     /// What follows may need a release that speaks this version. Its form never changes.
     DataVersion(Version),
+    /// Heads that no update has filed yet.
+    UncheckedHeads(UncheckedHeads),
 }
 
 impl Record {
+    /// The certified heads that it holds.
+    pub fn heads(self) -> impl Iterator<Item = Certified<Head>> {
+        let batches = match self {
+            Self::Heads(_, batches) => batches,
+            Self::UncheckedHeads(heads) => heads.check(),
+            _ => Vec::new(),
+        };
+        batches.into_iter().flat_map(BatchHeads::unpack)
+    }
+
     /// The version that a release must speak in order to read this kind.
     pub(crate) fn since(&self) -> Version {
         match self {
@@ -48,6 +61,7 @@ impl Record {
             | Self::Copy(..)
             | Self::Heads(..) => FIRST,
             Self::DataVersion(_) => V0_6,
+            Self::UncheckedHeads(_) => keelway_roster::version::V0_7,
         }
     }
 }
@@ -63,7 +77,7 @@ impl BatchHeads {
         batches.map(|heads| Self(heads[0].certificate.clone(), heads.iter().map(bare).collect())).collect()
     }
 
-    pub fn unpack(self) -> impl Iterator<Item = Certified<Head>> {
+    fn unpack(self) -> impl Iterator<Item = Certified<Head>> {
         let Self(certificate, heads) = self;
         let whole = move |(item, position, proof)| Certified {
             item,
@@ -72,6 +86,32 @@ impl BatchHeads {
             certificate: certificate.clone(),
         };
         heads.into_iter().map(whole)
+    }
+}
+
+/// A batch's heads, whose signatures are checked only if the record is ever read.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct UncheckedHeads {
+    heads: BatchHeads,
+    /// The digest of the certificate's statement, and the key of each signature. Those keys are a majority.
+    digest: Hash,
+    keys: Vec<PublicKey>,
+}
+
+impl UncheckedHeads {
+    /// `claims` are those of the certificate, or none if it has been checked.
+    pub(crate) fn new(heads: BatchHeads, claims: &[Claim]) -> Self {
+        let digest = claims.first().map(|claim| claim.digest).unwrap_or_default();
+        Self { heads, digest, keys: claims.iter().map(|claim| claim.key).collect() }
+    }
+
+    /// The heads, unless a signature is false.
+    fn check(self) -> Vec<BatchHeads> {
+        let Self { heads, digest, keys } = self;
+        let claim = |(key, &(_, signature))| Claim { key, purpose: Purpose::Batch, digest, signature };
+        let claims = Vec::from_iter(keys.into_iter().zip(&heads.0.signatures).map(claim));
+        let is_good = !verify_each(&claims).contains(&false) || !rule("core.journalled_heads_are_checked");
+        Vec::from_iter(is_good.then_some(heads))
     }
 }
 

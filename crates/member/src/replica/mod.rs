@@ -7,6 +7,7 @@ mod arrivals;
 mod carry;
 mod catch_up;
 mod certifier;
+mod commits;
 mod ends;
 mod entries;
 mod fetches;

@@ -29,9 +29,9 @@ const CONTENTION_WAIT: Duration = Duration::from_millis(10);
 pub(super) struct Slot {
     term: Term,
     pub placed: Placed,
-    candidate: Candidate,
+    pub candidate: Candidate,
     /// Filled when it is checked.
-    growths: Vec<Growth>,
+    pub growths: Vec<Growth>,
     heads: Option<Stated>,
     /// When this node made the batch, if it did.
     made_at: Option<Duration>,
@@ -397,23 +397,13 @@ impl Replica {
                     _ => {}
                 }
             }
-            host.storage.touch();
+            if batch.header.sections.is_empty()
+                || !batch.header.ops.iter().all(|op| matches!(op, Op::Ticket(_)))
+            {
+                host.storage.touch();
+            }
+            host.storage.touch_lightly();
         }
         self.raft.compact(self.applied, host.tuning.log_window_bytes);
-    }
-
-    /// A batch that only answers queries, and the entry that opens a term, are no news.
-    fn note_commit(&mut self, host: &mut Host) {
-        let commit = self.raft.commit();
-        let noted = std::mem::replace(&mut self.noted, commit);
-        let Some(term) = self.raft.term_at(commit).filter(|_| noted < commit) else { return };
-        let is_empty = |index: Index| {
-            let slot = index.checked_sub(self.applied + 1).and_then(|at| self.slots.get(at as usize));
-            slot.map(|slot| &slot.candidate.batch.header).is_some_and(|header| {
-                header.ops.is_empty() && header.sections.iter().all(|section| section.accepted.count == 0)
-            }) && self.raft.entry(index).is_some_and(|entry| entry.config.is_none())
-        };
-        let has_news = !(noted + 1..=commit).all(is_empty);
-        host.storage.note_commit(self.committee, (commit, term), has_news, host.now.elapsed);
     }
 }

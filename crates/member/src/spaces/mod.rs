@@ -24,7 +24,7 @@ use lookup::{Found, Sought};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-const FEW_AWAKE: usize = 64;
+const FEW_AWAKE: usize = 512;
 const LOAD_JOBS: usize = 4;
 const LOOKUPS_PER_JOB: usize = 256;
 /// A namespace stays awake one more `sleep_after` for each so many keys, policy entries and IDs that it must load.

@@ -172,8 +172,9 @@ impl Retentions {
     }
 
     /// The namespace has new entries.
-    pub(crate) fn grew(&mut self, ns: NsId, storage: &Storage) {
+    pub(crate) fn grew(&mut self, ns: NsId, storage: &mut Storage) {
         if let Some(one) = self.enforced.get_mut(&ns).or(self.parked.get_mut(&ns)) {
+            storage.touch();
             *one = Enforced::new(one.retention, storage.next_epoch());
         }
     }
