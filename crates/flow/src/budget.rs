@@ -15,6 +15,11 @@ impl Rate {
         let gap_ns = 1_000_000_000 / per_s;
         Self { gap: Duration::from_nanos(gap_ns), burst: Duration::from_nanos(gap_ns * (burst - 1)) }
     }
+
+    /// One in each `gap`. `burst` may not be 0.
+    pub fn every(gap: Duration, burst: u32) -> Self {
+        Self { gap, burst: gap * (burst - 1) }
+    }
 }
 
 /// It starts full.

@@ -4,7 +4,7 @@
 //! An update changes the index in memory. Every so often one also begins a checkpoint, which is written
 //! in short steps between the updates. A restart replays the journal from the last checkpoint.
 //!
-//! A little data calls for no update before the next checkpoint. [`Notices`] decides when commits and certified heads
+//! Writes that trickle in share their updates. [`Notices`] decides when commits and certified heads
 //! get a flush of their own.
 
 mod notices;
@@ -20,6 +20,7 @@ use crate::messages::record::{BatchHeads, Record, Row, Step};
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use foldhash::HashMap;
+use keelway_flow::{Budget, Rate};
 use keelway_format::{Certified, Head, NsId, Prefix, Seq, Time, encode};
 use keelway_marks::{mark, rule};
 use keelway_raft::{Index, Term};
@@ -44,10 +45,12 @@ const UNFLUSHED_BYTES: usize = 64 << 20;
 const CHECKPOINT_BYTES: u64 = 32 << 20;
 /// and this long after the first update that the last one lacks.
 pub const CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
-/// An update of less data than this, and of nothing else, waits up to [`LIGHT_WAITS`] times as long as usual.
+/// An update of less data than this, and of nothing else, is light. After a few of those in a row, each waits up to
+/// [`LIGHT_WAITS`] times as long as usual, so that many writes share it.
 const LIGHT_ENTRIES: usize = 256;
 const LIGHT_BYTES: u64 = 1 << 20;
 const LIGHT_WAITS: u32 = 40;
+const PROMPT_LIGHT_UPDATES: u32 = 4;
 /// No update is made early to save a flush if the tuning lets updates wait for this long.
 const PATIENT_INDEX: Duration = Duration::from_secs(1);
 /// Only the list of a committee's children can make a record this long.
@@ -110,6 +113,7 @@ pub struct Storage {
     stale_since: Option<Duration>,
     stale: bool,
     updated_to: Pos,
+    light_updates: Budget,
     /// Whether the next update has heads that the journal lacks.
     has_bare_heads: bool,
     hurried: bool,
@@ -164,6 +168,7 @@ impl Storage {
             dirty: epoch > 0,
             stale_since: None,
             stale: false,
+            light_updates: Budget::default(),
             has_bare_heads: false,
             hurried: false,
             updating: None,
@@ -295,8 +300,7 @@ impl Storage {
             None => self.next_grown.push(grown),
         }
         self.next.heads.extend(self.replayed.0.of(growth.ns, &growth.tree).cloned());
-        let is_light = self.next_entries < LIGHT_ENTRIES && self.end().0 - self.updated_to.0 < LIGHT_BYTES;
-        self.dirty |= !is_light || !growth.policy.is_empty();
+        self.dirty |= !growth.policy.is_empty();
         self.next.growths.push(growth);
         self.touch_lightly();
     }
@@ -394,7 +398,8 @@ impl Storage {
     /// As [`Storage::touch`], for a change that only a checkpoint or a [reader](Storage::hurry) waits for.
     pub(crate) fn touch_lightly(&mut self) {
         self.stale = true;
-        self.dirty |= !rule("core.light_updates_wait");
+        let is_light = self.next_entries < LIGHT_ENTRIES && self.end().0 - self.updated_to.0 < LIGHT_BYTES;
+        self.dirty |= !is_light || !rule("core.light_updates_wait");
     }
 
     /// Returns the epoch at which the index holds all that is applied now, and gets there soon.
@@ -456,7 +461,11 @@ impl Storage {
             && tuning.index_every < PATIENT_INDEX
             && rule("core.heads_share_the_commits_flush");
         let is_early = self.dirty && (self.hurried || large || saves_flush);
-        self.update_at(tuning).is_some_and(|due| is_early || due <= now)
+        let is_due = self.update_at(tuning).is_some_and(|due| is_early || due <= now);
+        if is_due && self.light_update_at(tuning).is_some_and(|due| due <= now) && !self.dirty {
+            self.light_updates.spend(light_rate(tuning), now);
+        }
+        is_due
     }
 
     /// `pinned` is the first record that some replica has yet to apply, and `unapplied` has the bodies of all such.
@@ -559,19 +568,26 @@ impl Storage {
         self.update_at(tuning).into_iter().chain(commits_due).min()
     }
 
+    fn light_update_at(&self, tuning: &Tuning) -> Option<Duration> {
+        Some((self.stale_since? + tuning.index_every).max(self.light_updates.ready_at(light_rate(tuning))))
+    }
+
     fn update_at(&self, tuning: &Tuning) -> Option<Duration> {
         let (every, is_scattered) = (tuning.index_every, self.next_grown.len() >= SCATTERED_NAMESPACES);
         let update_at = self.dirty_since.map(|since| match is_scattered {
             true => (since + SCATTERED_WAITS * every).min(self.last_growth.1 + every),
             false => since + every,
         });
-        let light_at = self.stale_since.map(|since| since + LIGHT_WAITS * every);
-        [update_at, light_at, self.checkpoint_at]
+        [update_at, self.light_update_at(tuning), self.checkpoint_at]
             .into_iter()
             .flatten()
             .min()
             .filter(|_| self.updating.is_none())
     }
+}
+
+fn light_rate(tuning: &Tuning) -> Rate {
+    Rate::every(LIGHT_WAITS * tuning.index_every, PROMPT_LIGHT_UPDATES)
 }
 
 fn empty_update(epoch: u64) -> Update {

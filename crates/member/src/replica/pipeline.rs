@@ -397,12 +397,15 @@ impl Replica {
                     _ => {}
                 }
             }
-            if batch.header.sections.is_empty()
-                || !batch.header.ops.iter().all(|op| matches!(op, Op::Ticket(_)))
+            // The cleaner frees nothing that the index has yet to pass.
+            if batch.header.ops.iter().all(|op| matches!(op, Op::Ticket(_)))
+                && !batch.data.is_empty()
+                && !host.is_nearly_full()
             {
+                host.storage.touch_lightly();
+            } else {
                 host.storage.touch();
             }
-            host.storage.touch_lightly();
         }
         self.raft.compact(self.applied, host.tuning.log_window_bytes);
     }

@@ -89,16 +89,18 @@ impl Notices {
     }
 
     pub fn write_now(&mut self, now: Duration) {
-        if rule("core.commits_are_flushed_soon") {
-            self.wants_write = rule("core.commits_outlast_the_process");
-            self.flush_by.get_or_insert(now + LONG_LULL);
-        }
+        self.wants_write = rule("core.commits_outlast_the_process") && rule("core.commits_are_flushed_soon");
+        self.flush_by = self.flush_by.or(self.end_of(LONG_LULL, now));
     }
 
     fn flush_after_lull(&mut self, now: Duration) {
-        let lull = LULL + LULL_FLUSHES * self.last_flush;
-        let beats_checkpoint = lull < CHECKPOINT_AFTER && rule("core.commits_are_flushed_soon");
-        self.flush_at = self.flush_at.or(beats_checkpoint.then_some(now + lull));
+        self.flush_at = self.flush_at.or(self.end_of(LULL, now));
+    }
+
+    /// None on a disk so slow that the next checkpoint comes first.
+    fn end_of(&self, lull: Duration, now: Duration) -> Option<Duration> {
+        let lull = lull + LULL_FLUSHES * self.last_flush;
+        (lull < CHECKPOINT_AFTER && rule("core.commits_are_flushed_soon")).then_some(now + lull)
     }
 
     pub fn leave(&mut self, committee: &Prefix) {
