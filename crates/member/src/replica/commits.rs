@@ -8,12 +8,15 @@ use super::pipeline::Slot;
 use crate::host::Host;
 use crate::messages::batch::Op;
 use crate::storage::Stake;
+use keelway_flow::Rate;
 use keelway_marks::rule;
 use keelway_raft::Index;
 use keelway_store::Growth;
 
 /// A tail of this weight is far below the most that a recovery keeps.
 const LIGHT_TAIL_BYTES: usize = 64 << 10;
+/// The members of a committee that commits more often must know whether they are held up, since its leader may be.
+const STEADY_COMMITS: Rate = Rate::new(8, 8);
 
 impl Replica {
     pub(super) fn note_commit(&mut self, host: &mut Host) {
@@ -28,7 +31,14 @@ impl Replica {
             }
             stake => stake,
         };
-        host.storage.note_commit(self.committee, (commit, term), stake, host.now.elapsed);
+        let now = host.now.elapsed;
+        self.commits.spend(STEADY_COMMITS, now);
+        if self.commits.is_spent(STEADY_COMMITS, now)
+            && let Some(at) = host.link.strain.probe_at(now)
+        {
+            self.wake_by(at);
+        }
+        host.storage.note_commit(self.committee, (commit, term), stake, now);
     }
 
     fn stake_in(&self, index: Index, host: &mut Host) -> Stake {

@@ -87,6 +87,7 @@ pub struct Replica {
     pub applied: Index,
     /// The last commit that the journal has been told of.
     noted: Index,
+    commits: keelway_flow::Budget,
     /// The entries after `applied`. The first `checked` are in the tips.
     slots: VecDeque<Slot>,
     checked: usize,
@@ -169,6 +170,7 @@ impl Replica {
             committee,
             seat,
             noted: raft.commit(),
+            commits: Default::default(),
             raft,
             clock: LogClock::new(ledger.time, now),
             ledger,
