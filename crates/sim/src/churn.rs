@@ -55,6 +55,7 @@ impl World {
     }
 
     pub(crate) fn count_index_job(&mut self, node: usize) {
+        self.hosts[node].index_jobs += 1;
         let count = self.churn.index_jobs.entry(node).or_default();
         *count += 1;
         if *count > MAX_INDEX_JOBS {

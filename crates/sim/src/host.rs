@@ -58,6 +58,8 @@ pub struct Host {
     pub(crate) lies_as_relay: bool,
     pub(crate) lies_as_gateway: bool,
     pub(crate) held: Vec<Lane>,
+    /// How many jobs have changed its index.
+    pub index_jobs: u64,
     pub(crate) lives: u32,
     /// The origin of its monotonic clock.
     started_at: Duration,

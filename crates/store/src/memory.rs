@@ -141,21 +141,14 @@ impl Memory {
     /// As [`Memory::crash`], and also loses or tears unsynced bytes, and deletes the notes.
     pub fn power_loss(&self, seed: u64) {
         self.crash();
-        let (host, mut rng) = (&mut *self.host(), ChaCha8Rng::seed_from_u64(seed));
+        let (mut host, mut rng) = (self.host(), ChaCha8Rng::seed_from_u64(seed));
         host.notes.clear();
-        // The latest first, so that a write which is undone shows the one that it covered.
-        for (segment, offset, old) in std::mem::take(&mut host.unsynced_bytes).into_iter().rev() {
-            let Some(bytes) = host.data.segments.get_mut(&segment).and_then(|bytes| bytes.get_mut(offset..))
-            else {
-                continue;
-            };
-            let loss = [0.0, 0.1, 0.5, 1.0][rng.random_range(0..4)];
-            for (new, old) in bytes.chunks_mut(SECTOR_BYTES).zip(old.chunks(SECTOR_BYTES)) {
-                if rng.random_bool(loss) {
-                    new.iter_mut().zip(old).for_each(|(new, old)| *new = *old);
-                }
-            }
-        }
+        host.undo_unsynced(&mut rng, &[0.0, 0.1, 0.5, 1.0]);
+    }
+
+    /// Undoes every write that was never synced, as the worst power loss does.
+    pub fn lose_unsynced_bytes(&self) {
+        self.host().undo_unsynced(&mut ChaCha8Rng::seed_from_u64(0), &[1.0]);
     }
 
     /// Flips one bit in some segment, if there is one, and returns its place.
@@ -222,6 +215,23 @@ impl Memory {
 impl Host {
     fn used_bytes(&self, folder: Range<Segment>) -> u64 {
         self.data.segments.range(folder).map(|(_, bytes)| bytes.len() as u64).sum()
+    }
+
+    /// Each unsynced write loses one of these shares of its sectors.
+    fn undo_unsynced(&mut self, rng: &mut ChaCha8Rng, losses: &[f64]) {
+        // The latest first, so that a write which is undone shows the one that it covered.
+        for (segment, offset, old) in std::mem::take(&mut self.unsynced_bytes).into_iter().rev() {
+            let Some(bytes) = self.data.segments.get_mut(&segment).and_then(|bytes| bytes.get_mut(offset..))
+            else {
+                continue;
+            };
+            let loss = losses[rng.random_range(0..losses.len())];
+            for (new, old) in bytes.chunks_mut(SECTOR_BYTES).zip(old.chunks(SECTOR_BYTES)) {
+                if rng.random_bool(loss) {
+                    new.iter_mut().zip(old).for_each(|(new, old)| *new = *old);
+                }
+            }
+        }
     }
 
     /// Removes a file. What was never synced in it cannot tear the next one of that name.

@@ -21,7 +21,6 @@ const MAX_FLUSH: Duration = Duration::from_secs(10);
 const LONG_DELAY: Duration = Duration::from_millis(25);
 /// It counts as held up while such delays exceed the first of these. No more than the second is remembered.
 const HELD_UP: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(1)];
-const PROBE_AFTER: Duration = Duration::from_millis(10);
 
 /// A node sees a stall only if a deadline falls in it. One whose word on that is wanted sets itself deadlines for this long.
 pub(crate) const WATCHFUL_FOR: Duration = Duration::from_secs(1);
@@ -163,11 +162,12 @@ impl Strain {
         self.delays.excess(now) >= HELD_UP[0]
     }
 
-    /// When to wake only to see how late that comes. A node that is paused between its jobs has no other sign of it.
-    /// None unless it has lately stalled, and cannot tell yet that it is held up.
-    pub(crate) fn probe_at(&self, now: Duration) -> Option<Duration> {
+    /// A leader with steady batches must know whether a stall is one of many, until it counts as well held up.
+    pub(crate) fn watch_after_a_stall(&mut self, now: Duration) {
         let is_in_doubt = self.stall.get(now) >= LONG_DELAY && self.delays.excess(now) < 2 * HELD_UP[0];
-        (is_in_doubt && rule("core.stalls_are_probed")).then_some(now + PROBE_AFTER)
+        if is_in_doubt && rule("core.stalled_leaders_watch_for_more") {
+            self.watchful_until = now + WATCHFUL_FOR;
+        }
     }
 
     /// A flush has taken this long, whether or not it has ended.

@@ -15,7 +15,7 @@ use keelway_store::Growth;
 
 /// A tail of this weight is far below the most that a recovery keeps.
 const LIGHT_TAIL_BYTES: usize = 64 << 10;
-/// The members of a committee that commits more often must know whether they are held up, since its leader may be.
+/// A leader that commits more often than this has enough batches to judge whether it keeps their writers waiting.
 const STEADY_COMMITS: Rate = Rate::new(8, 8);
 
 impl Replica {
@@ -33,10 +33,8 @@ impl Replica {
         };
         let now = host.now.elapsed;
         self.commits.spend(STEADY_COMMITS, now);
-        if self.commits.is_spent(STEADY_COMMITS, now)
-            && let Some(at) = host.link.strain.probe_at(now)
-        {
-            self.wake_by(at);
+        if self.commits.is_spent(STEADY_COMMITS, now) && self.raft.is_leader() {
+            host.link.strain.watch_after_a_stall(now);
         }
         host.storage.note_commit(self.committee, (commit, term), stake, now);
     }

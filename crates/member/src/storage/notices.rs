@@ -58,8 +58,9 @@ pub(super) struct Notices {
 }
 
 impl Notices {
+    /// Whether the node seldom flushes, though its disk is quick enough to.
     pub fn is_calm(&self, now: Duration) -> bool {
-        !self.calm.is_spent(CALM_FLUSHES, now)
+        !self.calm.is_spent(CALM_FLUSHES, now) && self.last_flush < LONG_LULL
     }
 
     /// Whether heads that were filed now would save a flush.

@@ -92,7 +92,8 @@ fn a_node_that_has_met_damage_does_not_start_on_it_again() {
 
 #[test]
 fn a_node_that_never_runs_for_a_whole_round_still_scrubs_everything() {
-    needs("core.scrubs_outlast_a_restart", "the scrubber stops C", || {
+    // A round is long only if each bid has rows of its own.
+    needs_beside("core.light_updates_wait", "core.scrubs_outlast_a_restart", "the scrubber stops C", || {
         let mut plan = plan();
         (plan.segment_bytes, plan.tuning.first_scrub) = (2 << 10, ms(1_000));
         let mut stage = Stage::with(plan)?;
@@ -147,6 +148,8 @@ fn a_kill_undoes_only_the_last_seconds_of_a_long_cleaning() {
         stage.hosts[C].memory.crash();
         expect(live_bytes() <= earlier, "the work stands")
     };
+    // Each update gives the cleaner rows of its own.
+    let script = || keelway_marks::without_rule("core.light_updates_wait", script);
     // A pass of erasure makes a checkpoint of its own, and takes every other step.
     needs("core.cleaning_is_checkpointed", "the work stands", || {
         keelway_marks::without_rule("core.dropped_bytes_are_erased", script)

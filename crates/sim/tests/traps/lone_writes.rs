@@ -47,15 +47,42 @@ fn a_lone_write_costs_each_follower_a_batch_a_signature_and_a_notice() {
 }
 
 #[test]
-fn a_lone_write_costs_each_member_two_flushes() {
+fn below_version_13_a_lone_write_costs_each_member_two_flushes() {
     needs("core.heads_share_the_commits_flush", "two flushes", || {
-        let mut stage = at_rest()?;
+        let mut stage = Stage::with(Plan { old_nodes: vec![G], ..Plan::calm(7, &[&MEMBERS]) })?;
+        stage.run_for(ms(12_000))?;
         let before = flushes(&stage);
         stage.bid(A, "alone")?;
         stage.run_for(ms(2_000))?;
         println!("There are {} flushes.", flushes(&stage) - before);
         expect(flushes(&stage) - before == 2 * 5, "each member makes two flushes")?;
         stage.end()
+    });
+}
+
+/// The flushes and the jobs on the index of all five members, for 200 writes that come 100 ms apart.
+fn cost_of_a_trickle() -> Result<(u64, u64), Failure> {
+    let mut stage = at_rest()?;
+    let index_jobs =
+        |stage: &Stage| MEMBERS.iter().map(|member| stage.hosts[*member].index_jobs).sum::<u64>();
+    let before = (flushes(&stage), index_jobs(&stage));
+    (0..200).try_for_each(|_| stage.bid(A, "alone").and_then(|_| stage.run_for(ms(100))))?;
+    let cost = (flushes(&stage) - before.0, index_jobs(&stage) - before.1);
+    println!("There are {cost:?} flushes and jobs on the index.");
+    stage.end().map(|()| cost)
+}
+
+#[test]
+fn a_trickle_of_writes_costs_each_member_one_flush_for_each() {
+    for rule in ["core.commits_of_data_wait", "core.few_heads_need_no_update"] {
+        needs(rule, "one flush", || expect(cost_of_a_trickle()?.0 <= 5 * 212, "each costs about one flush"));
+    }
+}
+
+#[test]
+fn a_trickle_of_writes_shares_its_updates() {
+    needs("core.light_updates_wait", "few jobs", || {
+        expect(cost_of_a_trickle()?.1 <= 5 * 20, "there are few jobs")
     });
 }
 

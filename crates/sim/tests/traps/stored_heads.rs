@@ -151,21 +151,40 @@ fn a_certificate_goes_with_the_last_head_that_needs_it() {
     });
 }
 
+/// Also returns the size that it states.
+fn with_a_made_up_certificate() -> Result<(Stage, u64), keelway_sim::Failure> {
+    let mut stage = Stage::new()?;
+    stage.hosts[A].withholds = vec!["Heads"];
+    let (ns, size) = (stage.app.ns, stage.bid(A, "a bid")?);
+    stage.run_for(ms(500))?;
+    let head = stored_head(&stage, A, ns).expect("the leader has it");
+    let mut certificate: Certificate = decode(&encode(&*head.certificate)).expect("it was encoded");
+    certificate.signatures[0].1 = Signature([7; 64]);
+    let envelope = (root(), stage.member(A), stage.member(B));
+    stage.forge((A, B), envelope, "Heads", &encode(&vec![certificate]));
+    Ok((stage, size))
+}
+
 #[test]
 fn a_member_stores_no_head_under_signatures_that_its_leader_has_made_up() {
     const SOUND: &str = "B keeps its last good head";
     needs("core.stored_heads_are_checked", SOUND, || {
-        let mut stage = Stage::new()?;
-        stage.hosts[A].withholds = vec!["Heads"];
-        let (ns, size) = (stage.app.ns, stage.bid(A, "a bid")?);
+        let (mut stage, size) = with_a_made_up_certificate()?;
         stage.run_for(ms(500))?;
-        let head = stored_head(&stage, A, ns).expect("the leader has it");
-        let mut certificate: Certificate = decode(&encode(&*head.certificate)).expect("it was encoded");
-        certificate.signatures[0].1 = Signature([7; 64]);
-        let envelope = (root(), stage.member(A), stage.member(B));
-        stage.forge((A, B), envelope, "Heads", &encode(&vec![certificate]));
-        stage.run_for(ms(500))?;
-        expect(stored_head(&stage, B, ns).is_some_and(|head| head.item.size == size - 1), SOUND)
+        expect(stored_head(&stage, B, stage.app.ns).is_some_and(|head| head.item.size == size - 1), SOUND)
+    });
+}
+
+#[test]
+fn nor_does_it_once_it_has_replayed_them_from_its_journal() {
+    const SOUND: &str = "B keeps its last good head";
+    needs("core.journalled_heads_are_checked", SOUND, || {
+        let (mut stage, size) = with_a_made_up_certificate()?;
+        stage.run_for(ms(5))?;
+        [A, B, C].into_iter().for_each(|node| stage.kill(node));
+        stage.start(B);
+        stage.run_for(ms(2_000))?;
+        expect(stored_head(&stage, B, stage.app.ns).is_some_and(|head| head.item.size == size - 1), SOUND)
     });
 }
 

@@ -2,6 +2,7 @@
 
 mod batches;
 mod clearing;
+mod commits;
 mod crashes;
 mod drops;
 mod freezing;
