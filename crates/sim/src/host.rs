@@ -103,6 +103,7 @@ impl Host {
             lies_as_relay: false,
             lies_as_gateway: false,
             held,
+            index_jobs: 0,
             lives,
             started_at: Duration::ZERO,
             paused_at: None,

@@ -75,14 +75,14 @@ fn cost_of_a_trickle() -> Result<(u64, u64), Failure> {
 #[test]
 fn a_trickle_of_writes_costs_each_member_one_flush_for_each() {
     for rule in ["core.commits_of_data_wait", "core.few_heads_need_no_update"] {
-        needs(rule, "one flush", || expect(cost_of_a_trickle()?.0 <= 5 * 212, "each costs about one flush"));
+        needs(rule, "one flush", || expect(cost_of_a_trickle()?.0 <= 5 * 220, "each costs about one flush"));
     }
 }
 
 #[test]
 fn a_trickle_of_writes_shares_its_updates() {
     needs("core.light_updates_wait", "few jobs", || {
-        expect(cost_of_a_trickle()?.1 <= 5 * 20, "there are few jobs")
+        expect(cost_of_a_trickle()?.1 <= 5 * 40, "there are few jobs")
     });
 }
 

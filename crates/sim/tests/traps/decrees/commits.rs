@@ -82,6 +82,8 @@ fn so_is_an_entry_of_the_roster() {
         is_settled(
             |_| Ok(()),
             |stage| {
+                // Or the other nodes would read it at once, and their batches' flushes would carry its commit.
+                stage.hosts.iter_mut().for_each(|host| host.withholds = vec!["RosterSize"]);
                 let (user, roster, operator) =
                     (stage.via(A), stage.roster.ns, stage.operator_keys[A].clone());
                 stage.save(user, roster, &operator, Record::Version(1).action()).map(drop)
