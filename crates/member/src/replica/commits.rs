@@ -15,6 +15,7 @@ use keelway_store::Growth;
 
 /// A tail of this weight is far below the most that a recovery keeps.
 const LIGHT_TAIL_BYTES: usize = 64 << 10;
+const LONE_GAP_MS: u64 = 100;
 /// A leader that commits more often than this has enough batches to judge whether it keeps their writers waiting.
 const STEADY_COMMITS: Rate = Rate::new(8, 8);
 
@@ -55,7 +56,7 @@ impl Replica {
         } else if !has_news
             && at < self.checked
             && grown == growths.len()
-            && growths.iter().all(|one| fits_a_tail(one, host))
+            && growths.iter().all(|one| fits_a_tail(one, host) && is_lone(one, host))
         {
             Stake::Withheld
         } else {
@@ -64,12 +65,19 @@ impl Replica {
     }
 }
 
+/// A namespace that is written in a stream mostly has live readers, who must undo and read again whatever is withheld.
+fn is_lone(growth: &Growth, host: &Host) -> bool {
+    let last = host.spaces.awake(growth.ns).map(|tip| tip.applied_time);
+    last.is_some_and(|last| last.plus_ms(LONE_GAP_MS) <= growth.extent.time)
+        || !rule("core.streams_commits_are_flushed")
+}
+
 /// Whether a resumption is sure to save these entries again. The roster has no tail, and a change of policy may end one.
 /// A namespace that drops entries forgets their IDs, and must then take a withheld write for a possible repeat.
 fn fits_a_tail(Growth { ns, policy, .. }: &Growth, host: &Host) -> bool {
     let keeps_all = host.upkeep.retention.floor(*ns).is_none()
         && host.spaces.policy(*ns).is_some_and(|policy| policy.floor() <= 1);
-    (*ns != host.directory.network() || !rule("core.roster_commits_are_flushed"))
+    *ns != host.directory.network()
         && (policy.is_empty() || !rule("core.policy_commits_are_flushed"))
         && (keeps_all || !rule("core.trimmed_commits_are_flushed"))
 }

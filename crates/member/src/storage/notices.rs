@@ -31,7 +31,7 @@ pub(crate) enum Stake {
     Nothing,
     /// Its entries are withheld, and keep their numbers when their namespaces resume.
     Withheld,
-    /// Some of it may be dropped.
+    /// Some of it may be dropped, or many readers may have to undo it.
     Loss,
 }
 

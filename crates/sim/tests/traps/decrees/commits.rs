@@ -1,13 +1,32 @@
 //! What a survivor has of its last write, whose commit may wait for a later flush.
 
-use super::losses::{recovered_after, recovered_after_a_power_cut};
 use super::*;
 use keelway_core::{JournalTail, Lane};
 use keelway_format::{Action, Change, Retention, Role};
 use keelway_roster::Record;
 
-const ALL: [&str; 4] = ["first", "second", "third", "last"];
+const ALL: [&str; 2] = ["first", "last"];
 const SETTLED: &str = "every member knows the entry to be committed";
+
+/// A lone bid is saved, and after `rest` every member stops. The committee is recovered from `survivor`.
+fn recovered_after(
+    plan: Plan,
+    stop: fn(&mut Stage, usize),
+    survivor: usize,
+    rest: std::time::Duration,
+) -> Result<Stage, Failure> {
+    let mut stage = staged(plan, right())?;
+    stage.bid(A, "last")?;
+    stage.run_for(rest)?;
+    [A, B, C].into_iter().for_each(|node| stop(&mut stage, node));
+    stage.start(survivor);
+    stage.run_for(ms(3_000))?;
+    stage.recover().map(|_| stage)
+}
+
+fn recovered_after_a_power_cut(survivor: usize, rest: std::time::Duration) -> Result<Stage, Failure> {
+    recovered_after(two_committees(7), Stage::cut_power_harshly, survivor, rest)
+}
 
 fn seeds_hold_all(recovered: impl Fn(usize) -> Result<Stage, Failure>) -> Verdict {
     [A, B, C].into_iter().try_for_each(|survivor| recovered(survivor)?.end_with_seed(1, G, &ALL))
@@ -78,17 +97,22 @@ fn a_change_of_policy_is_flushed_as_committed() {
 
 #[test]
 fn so_is_an_entry_of_the_roster() {
-    needs("core.roster_commits_are_flushed", SETTLED, || {
+    holds(|| {
         is_settled(
             |_| Ok(()),
             |stage| {
-                // Or the other nodes would read it at once, and their batches' flushes would carry its commit.
-                stage.hosts.iter_mut().for_each(|host| host.withholds = vec!["RosterSize"]);
                 let (user, roster, operator) =
                     (stage.via(A), stage.roster.ns, stage.operator_keys[A].clone());
                 stage.save(user, roster, &operator, Record::Version(1).action()).map(drop)
             },
         )
+    });
+}
+
+#[test]
+fn so_is_a_write_that_closely_follows_another() {
+    needs("core.streams_commits_are_flushed", SETTLED, || {
+        is_settled(|_| Ok(()), |stage| (0..2).try_for_each(|_| stage.bid(A, "in a stream").map(drop)))
     });
 }
 

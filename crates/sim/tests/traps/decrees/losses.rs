@@ -135,19 +135,10 @@ pub(super) fn recovered_after_a_power_cut(
     survivor: usize,
     rest: std::time::Duration,
 ) -> Result<Stage, Failure> {
-    recovered_after(two_committees(7), Stage::cut_power_harshly, survivor, rest)
-}
-
-pub(super) fn recovered_after(
-    plan: Plan,
-    stop: fn(&mut Stage, usize),
-    survivor: usize,
-    rest: std::time::Duration,
-) -> Result<Stage, Failure> {
-    let mut stage = staged(plan, right())?;
+    let mut stage = staged(two_committees(7), right())?;
     ["second", "third", "last"].into_iter().try_for_each(|text| stage.bid(A, text).map(drop))?;
     stage.run_for(rest)?;
-    [A, B, C].into_iter().for_each(|node| stop(&mut stage, node));
+    [A, B, C].into_iter().for_each(|node| stage.cut_power_harshly(node));
     stage.start(survivor);
     stage.run_for(ms(3_000))?;
     stage.recover()?;
@@ -164,6 +155,16 @@ fn a_survivor_that_has_crashed_since_its_last_checkpoint_gives_the_seed_every_en
                 &["first", "second", "third", "last"],
             )
         })
+    });
+}
+
+#[test]
+fn so_does_one_that_crashes_a_moment_after_the_last_write() {
+    needs("core.commits_are_flushed_soon", WRONG_LOG, || {
+        let all = ["first", "second", "third", "last"];
+        [A, B, C]
+            .into_iter()
+            .try_for_each(|node| recovered_after_a_power_cut(node, ms(25))?.end_with_seed(1, G, &all))
     });
 }
 
