@@ -16,8 +16,8 @@ const TRIPS_TO_DRAIN: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Links {
-    /// Each follower's last two round trips.
-    trips: Vec<(Member, [Duration; 2])>,
+    /// Each follower's last three round trips. On a long path, two in a row are often late by chance.
+    trips: Vec<(Member, [Duration; 3])>,
     /// The round trip to a majority, if it has been found to be longer than the quickest batch with no queue.
     distance: Duration,
     /// While there is a queue: since when, and the longest round trip in that time.
@@ -28,14 +28,14 @@ pub(super) struct Links {
 impl Links {
     pub fn echoed(&mut self, follower: Member, took: Duration) {
         match self.trips.iter_mut().find(|(member, _)| *member == follower) {
-            Some((_, trips)) => *trips = [trips[1], took],
-            None => self.trips.push((follower, [Duration::ZERO, took])),
+            Some((_, trips)) => *trips = [trips[1], trips[2], took],
+            None => self.trips.push((follower, [Duration::ZERO, Duration::ZERO, took])),
         }
     }
 
     /// Finds by how much a round trip to a majority of so many voters has stayed longer than the `quickest` batch.
     pub fn review(&mut self, voters: usize, quickest: Duration, now: Duration) {
-        let mut trips = Vec::from_iter(self.trips.iter().map(|(_, [one, other])| *one.min(other)));
+        let mut trips = Vec::from_iter(self.trips.iter().map(|(_, [a, b, c])| *a.min(b).min(c)));
         trips.sort_unstable();
         let Some(&trip) = (voters / 2).checked_sub(1).and_then(|last| trips.get(last)) else { return };
         let has_outlasted =
