@@ -23,6 +23,11 @@ pub(super) struct Load {
 }
 
 impl Load {
+    /// That of so many writes with no answer. They say nothing of the neighbours, who are taken to have the least.
+    pub fn offered(writes: usize, span: Duration) -> Self {
+        Self { receipts: writes, pages: 0, numbers: Some((0, writes as Seq)), span }
+    }
+
     /// Returns what they count for, as does [`Load::add_page`].
     pub fn add_receipts(&mut self, batch: &Verdicts) -> usize {
         self.receipts += batch.verdicts.len();

@@ -97,6 +97,8 @@ impl Edge {
                 let why = Decline::NotYet(NotYet::Blocked);
                 return cx.out.reply(session, Reply::Declined { tag: *tag, why });
             }
+            let hint = self.steering.writes((session, write.body.ns), cx.out.me, (view.network, cx.tuning));
+            hint.into_iter().for_each(|hint| cx.out.reply(session, Reply::Steer(hint)));
         } else if request == Request::ROAMS {
             if view.network.nodes.len() > cx.tuning.most_gateways {
                 self.steering.roams(session);

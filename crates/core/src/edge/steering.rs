@@ -10,9 +10,9 @@ use super::visitors::Visitors;
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::wire::{Hub, Reply, Steer};
-use keelway_format::{Prefix, PublicKey};
+use keelway_format::{NsId, Prefix, PublicKey};
 use keelway_gateway::{Context, Gateway};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_member::Tuning;
 use keelway_peer::Session;
 use std::time::Duration;
@@ -29,13 +29,17 @@ const AMPLE_DIVISOR: usize = 4;
 const FULL_TIMES: usize = 2;
 const EASED_TIMES: usize = 3;
 const OVERLOAD_TIMES: usize = 4;
+/// A client that sends so many writes to one committee over this long, and gets no receipt, is steered too. Its
+/// neighbours' wake-ups may be what starves the members, and then no receipt would come to show the committee busy.
+const UNANSWERED_WRITES: usize = 4;
+const UNANSWERED_FOR: Duration = Duration::from_millis(300);
 /// Each hint costs a hub a handshake.
 const HINTS: Rate = Rate::new(20, 4);
 
 #[derive(Default)]
 pub(super) struct Steering {
-    /// The sessions that would move, each with whether it is still owed a hint.
-    roamers: HashMap<Session, bool>,
+    /// The sessions that would move. Those that are still owed a hint have their writes since their last receipt.
+    roamers: HashMap<Session, Option<Unanswered>>,
     visitors: Visitors,
     /// The count since `counted_at`, and the one before that.
     count: Load,
@@ -50,10 +54,18 @@ pub(super) struct Steering {
     hints: Budget,
 }
 
+/// A client's latest writes in a row to one committee.
+#[derive(Default)]
+struct Unanswered {
+    committee: Option<Prefix>,
+    since: Duration,
+    writes: usize,
+}
+
 impl Steering {
     /// The client offers to move.
     pub fn roams(&mut self, session: Session) {
-        self.roamers.insert(session, true);
+        self.roamers.insert(session, Some(Unanswered::default()));
     }
 
     /// The client has been steered here.
@@ -72,6 +84,27 @@ impl Steering {
         self.visitors.remove(session);
     }
 
+    /// Counts a client's write, and returns the hint that it calls for.
+    pub fn writes(
+        &mut self,
+        (session, ns): (Session, NsId),
+        me: PublicKey,
+        (cx, tuning): (Context<'_>, &Tuning),
+    ) -> Option<Steer> {
+        let run =
+            self.roamers.get_mut(&session)?.as_mut().filter(|_| rule("core.stalled_writers_are_steered"))?;
+        let committee = cx.directory.owner(ns).committee;
+        if run.committee != Some(committee) || run.since + STEADY_WITHIN <= cx.now {
+            *run = Unanswered { committee: Some(committee), since: cx.now, writes: 0 };
+        }
+        run.writes += 1;
+        if run.writes < UNANSWERED_WRITES || cx.now < run.since + UNANSWERED_FOR {
+            return None;
+        }
+        let load = Load::offered(run.writes, cx.now - run.since);
+        self.hint((session, committee), load, me, (cx, tuning))
+    }
+
     /// Counts a reply, and returns the hint that is to go with it.
     pub fn replies(
         &mut self,
@@ -88,6 +121,7 @@ impl Steering {
             _ => return None,
         };
         self.visitors.charge(session, self.count.add_receipts(batch));
+        let owed = self.roamers.get_mut(&session).and_then(Option::as_mut).map(std::mem::take);
         let committee = Some(batch.certificate.statement.committee).filter(|one| gateway.is_busy(*one))?;
         let steady = self.busy.filter(|(.., last)| cx.now < *last + STEADY_WITHIN);
         if steady.is_none() {
@@ -96,11 +130,22 @@ impl Steering {
         }
         let since = steady.map_or(cx.now, |(_, since, _)| since);
         (self.busy, self.wanted_at) = (Some((committee, since, cx.now)), cx.now);
-        let is_owed =
-            self.roamers.get_mut(&session).filter(|is_owed| **is_owed && since < self.counted_at)?;
+        owed.filter(|_| since < self.counted_at)?;
+        self.hint((session, committee), self.load, me, (cx, tuning))
+    }
+
+    /// Names hubs to a client that is owed a hint, if this gateway's `load` is small.
+    fn hint(
+        &mut self,
+        (session, committee): (Session, Prefix),
+        load: Load,
+        me: PublicKey,
+        (cx, tuning): (Context<'_>, &Tuning),
+    ) -> Option<Steer> {
+        let own = load.own().max(self.load.own());
         let near = || {
-            let info = cx.nodes.get(&me).filter(|_| self.load.own() < tuning.hubs_load / AMPLE_DIVISOR)?;
-            let loads = (self.load.of_a_neighbour(cx.nodes.len()), tuning.hubs_load);
+            let info = cx.nodes.get(&me).filter(|_| own < tuning.hubs_load / AMPLE_DIVISOR)?;
+            let loads = (load.of_a_neighbour(cx.nodes.len()), tuning.hubs_load);
             Some(hubs_near(info, loads, &members(committee, cx), cx.nodes))
         };
         let hubs = self.hubs.entry(committee).or_insert_with(|| near().unwrap_or_default());
@@ -108,7 +153,7 @@ impl Steering {
             return None;
         }
         mark("core.client_steered");
-        *is_owed = false;
+        self.roamers.insert(session, None);
         Some(Steer::To(hubs.clone()))
     }
 

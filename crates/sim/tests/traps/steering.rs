@@ -2,7 +2,7 @@
 
 use crate::audience::busy;
 use crate::stage::*;
-use keelway_core::Tuning;
+use keelway_core::{Lane, Tuning};
 use keelway_format::wire::{Hub, Reply, Steer};
 use keelway_format::{Action, Change, Grants, Role};
 use keelway_marks::take_marks;
@@ -120,6 +120,19 @@ fn bidders_who_follow_gather_at_one_hub_with_nothing_late_or_sent_twice() {
         let sent: usize =
             crowd.users.iter().map(|(user, ..)| crowd.stage.user_state(*user).writes_sent).sum();
         expect(crowd.is_level_within(200)? && sent == crowd.bids.len(), "each bid is sent once")?;
+        crowd.end()
+    });
+}
+
+#[test]
+fn bidders_gather_even_if_the_opening_has_stalled_before_its_first_receipt() {
+    needs("core.stalled_writers_are_steered", "all are at one hub", || {
+        let mut crowd = Crowd::new()?;
+        crowd.users.iter_mut().for_each(|(_, writer, _)| *writer = None);
+        [A, B, C].into_iter().for_each(|member| crowd.stage.hold(member, Lane::Journal));
+        crowd.bid_for(1_000)?;
+        expect(crowd.hub().1 == GATEWAYS.len(), "all are at one hub")?;
+        [A, B, C].into_iter().for_each(|member| crowd.stage.release(member));
         crowd.end()
     });
 }
