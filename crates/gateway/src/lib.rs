@@ -29,6 +29,7 @@ mod goodwill;
 mod outbox;
 mod pages;
 mod passes;
+mod patience;
 mod recent;
 mod relay;
 mod returns;
@@ -631,9 +632,8 @@ impl Gateway {
                 && open.committee == committee
         };
         let Some(open) = self.sessions.get_mut(call).filter(was_asked) else { return false };
-        self.routes.answered(committee);
+        self.routes.answered(committee, from, cx.now);
         let route = self.routes.of(committee);
-        route.answered(from, cx.now);
         // A request can be turned away on the spot, which shows nothing about those before it.
         if !matches!(answer, Answer::Declined(_))
             && open.sent_to == Some(from)

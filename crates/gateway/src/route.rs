@@ -14,6 +14,7 @@
 use crate::canaries::Canaries;
 use crate::credit::Credit;
 use crate::outbox::Outbox;
+use crate::patience::Patience;
 use crate::scrutiny::Probe;
 use crate::witnesses::Seat;
 use crate::{Context, Limits, Output};
@@ -128,6 +129,8 @@ pub(crate) struct Route {
     pub asked: BTreeSet<PublicKey>,
     /// When it began to wait, or last named all of those.
     reminded_at: Duration,
+    /// Whether they are named only once it has stalled.
+    pub spares_pings: bool,
     last_write_to: Option<PublicKey>,
     /// The best offer so far, and when it is taken.
     offer: Option<(PublicKey, Duration)>,
@@ -149,7 +152,7 @@ pub(crate) struct Route {
     is_slow: bool,
     review_at: Duration,
     first_answered_at: Option<Duration>,
-    may_be_in_crowd: bool,
+    pub may_be_in_crowd: bool,
     is_frugal: bool,
     answers: Budget,
     regular_until: Duration,
@@ -173,6 +176,7 @@ impl Route {
             targets: Vec::new(),
             asked: BTreeSet::new(),
             reminded_at: now,
+            spares_pings: false,
             last_write_to: None,
             offer: None,
             doubted: None,
@@ -298,7 +302,7 @@ impl Route {
         }
         if target != out.me {
             out.outputs.extend(is_new.then_some(Output::Watch(target)));
-            if is_new || self.waiting == 1 {
+            if (is_new || self.waiting == 1) && !self.spares_pings {
                 out.outputs.push(Output::Asked(target, self.committee));
                 self.asked.insert(target);
             }
@@ -312,10 +316,21 @@ impl Route {
         if self.heard_at >= self.reminded_at + REMIND_EVERY && rule("gateway.waiting_routes_keep_their_watch")
         {
             self.reminded_at = self.heard_at;
-            for (node, _) in self.targets.iter().filter(|(node, _)| *node != out.me) {
-                out.outputs.push(Output::Asked(*node, self.committee));
-                self.asked.insert(*node);
-            }
+            self.name_debtors(out);
+        }
+    }
+
+    fn name_debtors(&mut self, out: &mut Outbox) {
+        for (node, _) in self.targets.iter().filter(|(node, _)| *node != out.me) {
+            out.outputs.push(Output::Asked(*node, self.committee));
+            self.asked.insert(*node);
+        }
+    }
+
+    /// Has the nodes that hold its requests pinged, if that was put off.
+    pub fn spare_no_pings(&mut self, out: &mut Outbox) {
+        if std::mem::take(&mut self.spares_pings) {
+            self.name_debtors(out);
         }
     }
 
@@ -357,6 +372,9 @@ impl Route {
             return;
         }
         let turns_busy = self.pace.is_none() && outlook.throttle.pace_us.is_some();
+        if turns_busy {
+            self.spare_no_pings(out);
+        }
         self.pace = outlook.throttle.pace();
         self.credit.granted_bytes = Some(outlook.throttle.credit_bytes as usize);
         self.enter_term(from, outlook, out, cx);
@@ -535,8 +553,8 @@ impl Route {
         self.waiting > 0 && self.seeks_in_vain > 1
     }
 
-    pub fn is_stalled(&self, now: Duration) -> bool {
-        now >= self.idle_since() + STALL * (1 + self.seeks.min(8) / 2)
+    pub fn is_stalled(&self, patience: Patience, now: Duration) -> bool {
+        now >= self.idle_since() + patience.of(self, now).max(STALL * (1 + self.seeks.min(8) / 2))
     }
 
     /// When it was last answered or sought.

@@ -1,6 +1,7 @@
 //! The routes to all committees, and which of them need attention.
 
 use crate::outbox::Outbox;
+use crate::patience::Patience;
 use crate::route::{Route, STALL};
 use crate::{Context, Gateway, Limits, Output};
 use foldhash::HashMap;
@@ -15,6 +16,8 @@ const QUIET_SEEKS_PER_CHECK: usize = 2;
 /// If this node is run late too, the next such questions wait so many times its lateness, up to the longest pause.
 const PAUSE_PER_LATENESS: u32 = 32;
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// Looking at so many routes costs less than a wake-up in vain.
+const FEW_ROUTES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Routes {
@@ -28,6 +31,7 @@ pub(crate) struct Routes {
     /// When each offer is taken.
     offers: BTreeSet<(Duration, Prefix)>,
     check_at: Option<Duration>,
+    patience: Patience,
     quiet_seeks_from: Duration,
 }
 
@@ -79,18 +83,24 @@ impl Routes {
         let route = self.all.entry(committee).or_insert_with(|| Route::new(committee, limits, cx));
         if route.waiting == 0 {
             self.active.insert(committee);
-            self.check_at.get_or_insert(cx.now + STALL);
+            route.spares_pings = self.patience.spares_pings(route, cx.now);
+            let due = cx.now + self.patience.of(route, cx.now);
+            self.check_at = Some(self.check_at.map_or(due, |at| at.min(due)));
         }
         route.add(is_follow, out, cx);
     }
 
-    /// A route has had an answer.
-    pub fn answered(&mut self, committee: Prefix) {
+    /// A route has had an answer from `by`.
+    pub fn answered(&mut self, committee: Prefix, by: PublicKey, now: Duration) {
+        let route = self.all.get_mut(&committee).expect("routes stay");
+        self.patience.learn(route, now);
+        route.answered(by, now);
         self.answered.extend((self.answered.last() != Some(&committee)).then_some(committee));
     }
 
     /// A quiet committee that owes nothing needs neither pings nor a timer. A busy one is soon asked again.
-    fn rest(&mut self, out: &mut Outbox) {
+    fn rest(&mut self, now: Duration, out: &mut Outbox) {
+        let count = self.active.len();
         for committee in self.answered.drain(..) {
             let route = self.all.get_mut(&committee).expect("routes stay");
             if route.waiting == 0 && route.pace.is_none() {
@@ -99,7 +109,16 @@ impl Routes {
                 self.active.remove(&committee);
             }
         }
-        self.check_at.take_if(|_| self.active.is_empty());
+        if self.active.len() < count && self.active.len() <= FEW_ROUTES {
+            let due = self.first_stall(now);
+            self.check_at = self.check_at.zip(due).map(|(at, due)| at.max(due));
+        }
+    }
+
+    /// No route that waits needs attention before this.
+    fn first_stall(&self, now: Duration) -> Option<Duration> {
+        let routes = self.active.iter().map(|committee| &self.all[committee]);
+        routes.map(|route| route.heard_at + self.patience.of(route, now)).min()
     }
 
     /// Lets `change` act on a route, if there is one, and notes what it leaves to do.
@@ -135,14 +154,14 @@ impl Routes {
 
     /// Seeks members for the routes that have stalled.
     pub fn check(&mut self, give_up: Duration, out: &mut Outbox, cx: Context<'_>) -> Overdue {
-        self.rest(out);
+        self.rest(cx.now, out);
         let mut overdue = Overdue::default();
         let Some(due) = self.check_at.take_if(|at| *at <= cx.now) else { return overdue };
         self.active.retain(|committee| self.all[committee].waiting > 0);
         let stalled = self.active.iter().map(|committee| (&self.all[committee], *committee));
         let mut quiet = Vec::from_iter(
             stalled
-                .filter(|(route, _)| route.pace.is_none() && route.is_stalled(cx.now))
+                .filter(|(route, _)| route.pace.is_none() && route.is_stalled(self.patience, cx.now))
                 .map(|(route, committee)| (route.idle_since(), committee)),
         );
         let is_rare = quiet.len() <= QUIET_SEEKS_PER_CHECK;
@@ -155,7 +174,11 @@ impl Routes {
             let route = self.all.get_mut(committee).expect("routes stay");
             route.remind(out);
             let has_turn = route.pace.is_some() || quiet.iter().any(|(_, one)| one == committee);
-            if has_turn && route.is_stalled(cx.now) {
+            let is_stalled = route.is_stalled(self.patience, cx.now);
+            if is_stalled {
+                route.spare_no_pings(out);
+            }
+            if has_turn && is_stalled {
                 mark("core.route_stalled");
                 overdue.stalled.insert(*committee, route.seek_after_stall(is_rare, out, cx));
             }
@@ -166,7 +189,7 @@ impl Routes {
                 overdue.hopeless.insert(*committee);
             }
         }
-        self.check_at = (!self.active.is_empty()).then(|| cx.now + STALL / 2);
+        self.check_at = self.first_stall(cx.now).map(|due| due.max(cx.now + STALL / 2));
         overdue
     }
 

@@ -77,6 +77,7 @@ mod sick_leaders;
 mod signatures;
 mod sites;
 mod sleep;
+mod slowness;
 mod sources;
 mod spares;
 mod stage;
