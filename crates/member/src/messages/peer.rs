@@ -17,6 +17,7 @@ use keelway_format::{
 };
 use keelway_peer::{Packer, Session, ToGateway, ToMember, Unpacker};
 use keelway_raft::{Base, Index, Standing, Term};
+use keelway_roster::version::{V0_7, Version};
 use keelway_store::{Remains, RemainsCursor};
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,7 +48,11 @@ impl PeerMessage {
     }
 
     /// Whether its sender need not learn that it has come: the other node asks again, or it is soon repeated.
-    pub fn needs_no_receipt(&self) -> bool {
+    /// Both ends of a link must agree on that, so it goes by the version that they speak.
+    pub fn needs_no_receipt(&self, spoken: Version) -> bool {
+        if matches!(self.0, Message::Gateway(ToGateway::Receipts { .. })) {
+            return spoken >= V0_7;
+        }
         matches!(
             self.0,
             Message::Pong

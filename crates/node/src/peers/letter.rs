@@ -4,6 +4,7 @@ use super::gather::Note;
 use crate::budget::{Budget, Common};
 use crate::outbox::{Message, Outbox};
 use keelway_core::PeerMessage;
+use keelway_roster::version::Version;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -27,8 +28,8 @@ impl Message for PeerMessage {
 }
 
 impl Frame {
-    pub fn needs_receipt(&self) -> bool {
-        !matches!(self, Self::Message(message) if message.needs_no_receipt())
+    pub fn needs_receipt(&self, spoken: Version) -> bool {
+        !matches!(self, Self::Message(message) if message.needs_no_receipt(spoken))
     }
 }
 

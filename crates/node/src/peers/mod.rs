@@ -21,6 +21,7 @@ mod twin;
 mod wire;
 
 pub use connection::{call, serve};
+pub use pulse::keep_pulses;
 pub use strangers::introduce;
 pub use twin::give_way_to_twin;
 

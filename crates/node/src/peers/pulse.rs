@@ -2,13 +2,14 @@
 //!
 //! Whoever has read something on a channel and sent nothing on it for a whole period sends a receipt. So a sender that
 //! hears nothing for several periods knows that the channel is dead. An idle channel sends nothing, and the answers to
-//! routine questions get no receipt.
+//! routine questions and to writes get no receipt.
 
+use crate::driver::Driver;
 use anyhow::{Error, anyhow};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
 /// A frame's whole content, which no message has.
 pub(super) const RECEIPT: &[u8] = &[0xff];
@@ -16,9 +17,13 @@ const PERIOD: Duration = Duration::from_secs(5);
 /// The ends of periods that a sender waits through. The first may come at once, so this is 20 to 25 s.
 const SILENT_PERIODS: u8 = 5;
 
-/// Periods of whole seconds count from `origin`, so that all links share one wake-up.
-fn end_of_period(origin: Instant, period: Duration) -> Instant {
-    origin + period * ((origin.elapsed().as_secs() / period.as_secs()) as u32 + 1)
+/// Ends the periods of all links, for ever. A node may have a thousand idle ones, which so need no timers of their own.
+pub async fn keep_pulses(driver: Arc<Driver>) {
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        let links = Vec::from_iter(driver.peers.table.lock().links.values().cloned());
+        links.iter().flat_map(|link| &link.ways).for_each(|way| way.pulse.end_period());
+    }
 }
 
 #[derive(Default)]
@@ -30,6 +35,7 @@ pub(super) struct Pulse {
     has_sent_in_period: AtomicBool,
     /// Tells the sending loop to send a [`RECEIPT`].
     pub receipt_is_due: Notify,
+    is_dead: Notify,
 }
 
 impl Pulse {
@@ -47,19 +53,20 @@ impl Pulse {
         self.owes_answer.fetch_or(has_message, Relaxed);
     }
 
-    /// Resolves once the channel is dead.
-    pub async fn keep(&self, origin: Instant) -> Error {
-        loop {
-            tokio::time::sleep_until(end_of_period(origin, PERIOD)).await;
-            if !self.has_sent_in_period.swap(false, Relaxed) && self.owes_answer.swap(false, Relaxed) {
-                self.receipt_is_due.notify_one();
-            }
-            if self.is_unanswered.load(Relaxed)
-                && self.silent_periods.fetch_add(1, Relaxed) + 1 >= SILENT_PERIODS
-            {
-                return anyhow!("it has answered nothing for 20 s");
-            }
+    fn end_period(&self) {
+        if !self.has_sent_in_period.swap(false, Relaxed) && self.owes_answer.swap(false, Relaxed) {
+            self.receipt_is_due.notify_one();
         }
+        if self.is_unanswered.load(Relaxed) && self.silent_periods.fetch_add(1, Relaxed) >= SILENT_PERIODS - 1
+        {
+            self.is_dead.notify_one();
+        }
+    }
+
+    /// Resolves once the channel is dead.
+    pub async fn stopped(&self) -> Error {
+        self.is_dead.notified().await;
+        anyhow!("it has answered nothing for 20 s")
     }
 }
 
@@ -67,9 +74,18 @@ impl Pulse {
 mod tests {
     use super::*;
 
+    async fn keep(pulse: &Pulse) -> Error {
+        loop {
+            tokio::select! {
+                error = pulse.stopped() => return error,
+                () = tokio::time::sleep(PERIOD) => pulse.end_period(),
+            }
+        }
+    }
+
     /// One end sends a message every `gap`, and the other has nothing to say. Returns whether either gave the channel up.
     async fn is_given_up(gap: Duration, is_carried: bool) -> bool {
-        let (sender, receiver, origin) = (Pulse::default(), Pulse::default(), Instant::now());
+        let (sender, receiver) = (Pulse::default(), Pulse::default());
         let talk = async {
             for _ in 0..100 {
                 sender.sending(true);
@@ -84,8 +100,8 @@ mod tests {
             }
         };
         tokio::select! {
-            _ = sender.keep(origin) => true,
-            _ = receiver.keep(origin) => true,
+            _ = keep(&sender) => true,
+            _ = keep(&receiver) => true,
             () = sender.receipt_is_due.notified() => panic!("a receipt needs no receipt"),
             () = talk => false,
             () = answer => false,
@@ -97,7 +113,7 @@ mod tests {
         let pulse = Pulse::default();
         pulse.heard(true);
         pulse.sending(false);
-        assert!(tokio::time::timeout(100 * PERIOD, pulse.keep(Instant::now())).await.is_err());
+        assert!(tokio::time::timeout(100 * PERIOD, keep(&pulse)).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]
