@@ -295,11 +295,7 @@ impl Frontend {
         if let Some(mut bundle) =
             self.forwarder.take(term, self.forwarder.pace.unwrap_or_default(), host.tuning.forward_bytes, now)
         {
-            // Its leader's host may be as full. The gateway asks after a leader that takes longer than any rest.
-            let may_rest = self.throttle.pace().is_none() && host.rest() > host.tuning.ping_busy;
-            if !(may_rest && rule("core.resting_leaders_earn_no_pings")) {
-                host.link.liveness.forwarded(leader.node, self.committee, now, &host.tuning);
-            }
+            host.link.liveness.forwarded(leader.node, self.committee, now, &host.tuning);
             timed::ask_for_readings(&mut bundle, self.envelope(leader), host);
             host.out.send(leader.node, Message::Forward(self.envelope(leader), bundle));
         }

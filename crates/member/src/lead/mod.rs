@@ -20,7 +20,6 @@ mod read_starts;
 mod readings;
 mod recheck;
 mod replay;
-mod rest;
 mod shares;
 mod sites;
 pub(crate) mod steadiness;
@@ -73,7 +72,6 @@ pub struct Lead {
     polls: floors::Polls,
     flights: VecDeque<Flight>,
     pacing: Pacing,
-    rest: rest::Rest,
     /// The credit that it grants to gateways.
     pool: Pool<PublicKey>,
     pub(crate) shares: shares::Shares,
@@ -122,7 +120,6 @@ impl Lead {
             polls: Default::default(),
             flights: VecDeque::new(),
             pacing: Pacing::new(throttle.pace(), now),
-            rest: Default::default(),
             pool: Pool::new(throttle.credit_bytes as usize, now),
             shares: Default::default(),
             queued_share: 0.0,
@@ -163,7 +160,6 @@ impl Lead {
     }
 
     fn enqueue(&mut self, ask: Ask, host: &mut Host) {
-        self.rest.queued(&ask, self.queues.bytes == 0, &self.pacing, host);
         if let Err(ask) = self.queues.push(ask, &host.spaces, &host.tuning, host.now) {
             mark("core.leader_busy");
             host.counters.busy_answers += 1;
@@ -319,7 +315,6 @@ impl Lead {
         while replica.may_propose() && (self.queues.has_ready() || !self.ops.is_empty()) {
             let ready_bytes = self.queues.ready_bytes();
             let due = self.pacing.next_batch_at(!self.flights.is_empty(), ready_bytes, host);
-            let due = if self.ops.is_empty() { due.max(self.rest.until()) } else { due };
             let most_flights = pacing::most_flights(ready_bytes, &host.tuning);
             if self.flights.len() >= most_flights || host.storage.is_backlogged(&host.tuning) {
                 replica.wake_by(now + HELD_UP_WAIT);

@@ -31,7 +31,7 @@ pub(super) fn most_flights(ready_bytes: usize, tuning: &Tuning) -> usize {
 #[derive(Default)]
 pub(super) struct Pacing {
     batches: Budget,
-    pub last_batch_at: Duration,
+    last_batch_at: Duration,
     /// A running mean of the time from a batch to its certificate.
     pub flight_time: Duration,
     last_flight: Duration,

@@ -3,7 +3,6 @@
 pub(crate) mod beat;
 pub(crate) mod favours;
 pub(crate) mod jitter;
-pub(crate) mod lateness;
 pub mod liveness;
 pub mod strain;
 pub mod uplink;

@@ -4,7 +4,6 @@
 //! wait that ends in a verdict on another node stretches with the longest recent stall. Stalls far below
 //! a wait leave it as it is, and the stretch fades in seconds. No wait bears on safety.
 
-use super::lateness::Lateness;
 use keelway_marks::rule;
 use std::time::Duration;
 
@@ -115,7 +114,6 @@ pub struct Strain {
     due: Option<Duration>,
     watchful_until: Duration,
     stall: Peak,
-    pub(crate) lateness: Lateness,
     flush: Peak,
     delays: Delays,
     /// A running mean of the time from the arrival of a batch to the end of its check.
@@ -140,9 +138,6 @@ impl Strain {
     }
 
     pub fn wakes(&mut self, now: Duration) {
-        if let Some(late) = self.due.and_then(|due| now.checked_sub(due)) {
-            self.lateness.note(late, now);
-        }
         if let Some(due) = self.due.take_if(|due| *due < now)
             && rule("core.own_stalls_stretch_waits")
         {
