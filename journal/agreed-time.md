@@ -20,7 +20,7 @@ A jump on a majority passed at once. A member that was 25 s ahead was also given
 
 ## The design
 
-- A node tells its time to a peer that talks to it, once in 10 s, and ahead of each vote. So a new leader knows a majority's clocks when it wins, with no further round trip. The cost is for each pair of nodes, not for each committee.
+- A node tells its time to a peer that talks to it, once in 12 s, with each routine question and answer, and ahead of each vote. So a new leader knows a majority's clocks when it wins, with no further round trip. The cost is for each pair of nodes, not for each committee.
 - The leader carries each reading forward by its own monotonic clock. Delay only makes a reading early, and an early time closes nothing too soon.
 - The stamp is the majority's time, or else the last stamp carried forward. That loses one part in 1,024, and one in 8 past what a majority's clocks bear out, so a monotonic clock that drifts or [is slewed](bugs/slewed-clock-closes-lot-early.md) cannot ratchet log time ahead.
 - A node believes a forward step of over a second only once that very step has lasted 10 minutes. This is what keeps a majority's brief jump out. A step back is believed at once for the stamp, but for as long it leaves the time in doubt.

@@ -31,8 +31,11 @@ pub(crate) const TOLERANCE_MS: u64 = 1_000;
 pub(crate) const REPORTED_MS: u64 = 2 * TOLERANCE_MS;
 /// How long a jump must last before the node believes it.
 pub(crate) const JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(600);
-/// How often a node tells the time to a peer that talks to it.
-pub const TELL_EVERY: Duration = Duration::from_secs(10);
+/// How often a node tells the time to a peer that talks to it. That outlasts a review, whose question and answer carry
+/// the time, so colleagues seldom wake each other for it.
+pub const TELL_EVERY: Duration = Duration::from_secs(12);
+/// The same, beside a question or an answer that leaves anyway.
+const TELL_IN_PASSING_EVERY: Duration = Duration::from_secs(1);
 /// The same, while the batches that it checks seem to be stamped early.
 const TELL_EARLY_EVERY: Duration = Duration::from_millis(500);
 /// How long what a peer has told counts as its clock.
@@ -170,6 +173,13 @@ impl Clocks {
         };
         if !peer.told.is_some_and(holds) {
             out.send(to, Message::Clock(peer.telling(word, now)));
+        }
+    }
+
+    /// Tells the time beside a routine question or its answer, which wakes `to` anyway.
+    pub fn tell_in_passing(&mut self, to: PublicKey, now: Now, out: &mut Outbox) {
+        if rule("core.questions_carry_the_time") {
+            self.tell(to, TELL_IN_PASSING_EVERY, now, out);
         }
     }
 

@@ -219,6 +219,7 @@ impl Host {
 
     fn ask_for_news(&mut self, node: PublicKey) {
         self.member.out.send(node, Message::HowAreYou(self.control.folded.roster.size));
+        self.member.clocks.tell_in_passing(node, self.member.now, &mut self.member.out);
     }
 }
 

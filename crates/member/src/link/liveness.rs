@@ -4,7 +4,8 @@
 //! Any message shows life, so a busy pair sends no pings. A short silence earns a ping only while somebody waits for the
 //! peer: it owes an answer, has sent a batch and not yet said that it is committed, or is late with the next of a run of
 //! pages. That silence doubles with each answer. A ping that goes unanswered makes the peer a suspect. So do several in a row from a peer that keeps
-//! talking, since it may be deaf.
+//! talking, since it may be deaf. The first silence after a request or a batch is as long as most such silences have lately
+//! been, so that distance alone earns no ping.
 //!
 //! Overload is not death. The wait for an answer stretches with this node's own stalls (`strain`), and
 //! with how late that peer's recent answers were.
@@ -32,13 +33,15 @@ const MAX_REPRIEVE: Duration = Duration::from_secs(1);
 /// This many pings in a row without an answer make a suspect, whatever else is heard.
 const DEAF_AFTER_PINGS: u8 = 3;
 const MAX_LEAST_SILENCE: Duration = Duration::from_millis(600);
+/// The usual first silence is at most this many times `ping_busy`.
+const LONGEST_USUAL: u32 = 4;
+/// It rises by this part with each that is longer, and falls by the second with any other. So about one in 30 is longer.
+const USUAL_STEPS: (u32, u32) = (4, 128);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A peer gets this many times as long as its slowest recent answer took.
 const LATE_ANSWERS: u32 = 4;
 /// Anybody may ask for a roll call, so there is at most one in this time.
 const ROLL_CALL_EVERY: Duration = Duration::from_millis(500);
-/// Looking at so many peers costs less than a wake-up in vain.
-const FEW_PEERS: usize = 64;
 /// How long an answer is reported.
 const ANSWER_SHOWN_FOR: Duration = Duration::from_secs(10);
 
@@ -51,9 +54,18 @@ enum Debt {
     Answers(Prefix),
 }
 
+impl Debt {
+    /// Its place in [`Liveness::usual`].
+    fn kind(self) -> usize {
+        usize::from(matches!(self, Self::Answers(_)))
+    }
+}
+
 #[derive(Default)]
 struct Peer {
     watchers: usize,
+    /// Its place in [`Liveness::due`].
+    queued_at: Option<Duration>,
     heard_at: Duration,
     busy_until: Duration,
     /// What it owes, since when it has owed anything, and until when that counts.
@@ -62,8 +74,8 @@ struct Peer {
     open_until: Duration,
     /// When its last page came, and how long after the one before.
     paged: Option<(Duration, Duration)>,
-    /// Whether it counts as owing until it has answered one ping.
-    wants_round_trip: bool,
+    /// Until it is next heard: the kind of the debt that began at `open_since`, and the usual silence after that.
+    first_silence: Option<(usize, Duration)>,
     /// The pings that it has answered since the last request or batch.
     idle_answers: u32,
     pinged_at: Option<Duration>,
@@ -75,6 +87,8 @@ struct Peer {
     suspected_at: Option<Duration>,
     /// Falls at once and at most doubles, so that it follows distance and not a stall.
     round_trip: Option<Duration>,
+    /// Whether its first answer was too late to be taken for the round trip.
+    is_asked_again: bool,
     slowest_answer: Peak,
     /// Its ping has timed out, but nodes are slow just now.
     spared_until: Duration,
@@ -106,33 +120,27 @@ impl Peer {
         })
     }
 
-    fn open(&mut self, debt: Debt, now: Duration) {
+    fn open(&mut self, debt: Debt, usual: Duration, now: Duration) {
         if self.open_until <= now {
             self.debts.clear();
         }
         if self.debts.is_empty() && rule("core.silence_counts_from_the_request") {
-            self.open_since = now;
+            (self.open_since, self.first_silence) = (now, Some((debt.kind(), usual)));
         }
         self.debts.insert(debt);
         (self.open_until, self.idle_answers) = (now + BUSY_FOR, 0);
     }
 
-    /// Its first watch goes on, to measure the round trip. Or a first stall would pass for distance.
-    fn close(&mut self, debt: Debt) {
-        if self.debts.remove(&debt) {
-            self.wants_round_trip = self.round_trip.is_none();
-        }
-    }
-
     /// For each reason to wait for it: when its silence began, and how long that may be before the first ping.
     fn waits(&self, tuning: &Tuning) -> impl Iterator<Item = (Duration, Duration)> {
         let Self { heard_at, .. } = *self;
-        let is_open = (self.wants_round_trip || !self.debts.is_empty()) && heard_at < self.open_until;
+        let is_open = !self.debts.is_empty() && heard_at < self.open_until;
+        let usual = self.first_silence.map_or(Duration::ZERO, |(_, usual)| usual);
         let paged = self.paged.filter(|(at, _)| heard_at < *at + BUSY_FOR);
         let page_due = paged.map(|(_, gap)| gap.saturating_mul(LATE_PAGE_GAPS).max(tuning.ping_busy));
         let waits = [
             (heard_at < self.busy_until).then_some((heard_at, tuning.ping_busy)),
-            is_open.then_some((heard_at.max(self.open_since), tuning.ping_busy)),
+            is_open.then_some((heard_at.max(self.open_since), tuning.ping_busy.max(usual))),
             page_due.filter(|silence| *silence < BUSY_FOR).map(|silence| (heard_at, silence)),
         ];
         waits.into_iter().flatten()
@@ -154,8 +162,10 @@ impl Peer {
 #[derive(Default)]
 pub struct Liveness {
     peers: HashMap<PublicKey, Peer>,
-    /// No later than any peer's deadline.
-    due: Option<Duration>,
+    /// The watched peers, each no later than its deadline. [`Liveness::tidy`] makes that exact for the first.
+    due: BTreeSet<(Duration, PublicKey)>,
+    /// By [`Debt::kind`], a time within which most peers have spoken after they came to owe something.
+    usual: [Duration; 2],
     /// No silence that is shorter earns a ping.
     least_silence: Duration,
     next_roll_call: Duration,
@@ -194,7 +204,7 @@ impl Liveness {
 
     /// `leader` has sent a batch, whose writers wait for it until [`Liveness::settled`].
     pub fn batched(&mut self, leader: PublicKey, committee: Prefix, now: Duration, tuning: &Tuning) {
-        self.change(leader, tuning, |peer| peer.open(Debt::Commit(committee), now));
+        self.open(leader, Debt::Commit(committee), now, tuning);
     }
 
     /// `leader` has been sent requests, which are waited for until [`Liveness::settled`].
@@ -202,24 +212,24 @@ impl Liveness {
         if !rule("core.commits_end_a_forwarders_watch") {
             self.expect(leader, now, tuning);
         }
-        self.change(leader, tuning, |peer| peer.open(Debt::Commit(committee), now));
+        self.open(leader, Debt::Commit(committee), now, tuning);
     }
 
     /// `leader` says that all the committee's batches are committed.
     pub fn settled(&mut self, leader: PublicKey, committee: Prefix, tuning: &Tuning) {
         if rule("core.commits_end_the_watch") {
-            self.relax(leader, tuning, |peer| peer.close(Debt::Commit(committee)));
+            self.relax(leader, tuning, |peer| _ = peer.debts.remove(&Debt::Commit(committee)));
         }
     }
 
     /// This node's gateway has sent `member` requests, which are waited for until [`Liveness::answered`].
     pub fn asked(&mut self, member: PublicKey, committee: Prefix, now: Duration, tuning: &Tuning) {
-        self.change(member, tuning, |peer| peer.open(Debt::Answers(committee), now));
+        self.open(member, Debt::Answers(committee), now, tuning);
     }
 
     pub fn answered(&mut self, member: PublicKey, committee: Prefix, tuning: &Tuning) {
         if rule("core.answers_end_a_gateways_watch") {
-            self.relax(member, tuning, |peer| peer.close(Debt::Answers(committee)));
+            self.relax(member, tuning, |peer| _ = peer.debts.remove(&Debt::Answers(committee)));
         }
     }
 
@@ -244,9 +254,18 @@ impl Liveness {
         });
     }
 
-    pub fn heard(&mut self, peer: PublicKey, now: Duration) {
-        if let Some(peer) = self.peers.get_mut(&peer) {
-            peer.heard_at = now;
+    pub fn heard(&mut self, key: PublicKey, now: Duration, tuning: &Tuning) {
+        let Some(peer) = self.peers.get_mut(&key) else { return };
+        peer.heard_at = now;
+        if let Some((kind, _)) = peer.first_silence.take().filter(|_| !peer.debts.is_empty()) {
+            let (usual, (rise, fall)) = (self.usual[kind].max(tuning.ping_busy), USUAL_STEPS);
+            let next =
+                if peer.open_since + usual < now { usual + usual / rise } else { usual - usual / fall };
+            if rule("core.usual_silences_earn_no_pings") {
+                self.usual[kind] = next.min(LONGEST_USUAL * tuning.ping_busy);
+            }
+            // The next silence may be shorter.
+            self.change(key, tuning, |_| ());
         }
     }
 
@@ -270,16 +289,23 @@ impl Liveness {
         self.peers.get(key).map(|peer| peer.receiving_at)
     }
 
-    pub fn pong(&mut self, peer: PublicKey, now: Duration, tuning: &Tuning) {
-        self.change(peer, tuning, |peer| {
+    pub fn pong(&mut self, key: PublicKey, now: Duration, tuning: &Tuning, out: &mut Outbox) {
+        self.change(key, tuning, |peer| {
             (peer.unanswered, peer.answered_at, peer.suspected_at) = (0, Some(now), None);
-            peer.wants_round_trip = false;
             peer.idle_answers = peer.idle_answers.saturating_add(rule("core.pings_back_off").into());
             // One that was replaced meanwhile had failed, which says nothing of its pace.
             if peer.pinged_at.take().is_some() && peer.watchers > 0 {
                 let took = now.saturating_sub(peer.owes_since);
                 if rule("core.late_answers_stretch_waits") {
                     peer.slowest_answer.note(took, now);
+                }
+                // It may have been asked just because it had stalled, which must not pass for distance.
+                if peer.round_trip.is_none()
+                    && took > tuning.ping_busy
+                    && !std::mem::replace(&mut peer.is_asked_again, true)
+                    && rule("core.late_first_answers_are_checked")
+                {
+                    return peer.ping(key, now, out);
                 }
                 let ceiling = peer.round_trip.map_or(MAX_ROUND_TRIP, |known| MAX_ROUND_TRIP.min(2 * known));
                 peer.round_trip = Some(took.min(ceiling));
@@ -320,7 +346,9 @@ impl Liveness {
         let least_silence = (2 * flush).min(MAX_LEAST_SILENCE);
         let before = std::mem::replace(&mut self.least_silence, least_silence);
         if least_silence < before && tuning.ping_busy < before {
-            self.find_due(tuning);
+            Vec::from_iter(self.due.iter().map(|(_, key)| *key))
+                .into_iter()
+                .for_each(|key| self.queue(key, tuning));
         }
     }
 
@@ -332,16 +360,15 @@ impl Liveness {
         tuning: &Tuning,
         out: &mut Outbox,
     ) -> Vec<PublicKey> {
-        if self.due.is_none_or(|due| now < due) {
-            return Vec::new();
+        let (mut due, mut silent) = (Vec::new(), Vec::new());
+        self.tidy(tuning);
+        while self.deadline().is_some_and(|at| at <= now) {
+            due.extend(self.due.pop_first().map(|(_, key)| key));
+            self.tidy(tuning);
         }
-        let is_due = |(_, peer): &(&PublicKey, &mut Peer)| {
-            peer.deadline(self.least_silence, tuning).is_some_and(|due| due <= now)
-        };
-        let mut due: Vec<_> = self.peers.iter_mut().filter(is_due).collect();
-        due.sort_unstable_by_key(|(key, _)| **key);
-        let mut silent = Vec::new();
-        for (key, peer) in due {
+        due.sort_unstable();
+        for key in &due {
+            let peer = self.peers.get_mut(key).expect("it was queued");
             let patience = patience.max(LATE_ANSWERS * peer.slowest_answer.get(now));
             if let Some(until) =
                 peer.pinged_at.map(|at| peer.silent_since(at) + patience).filter(|at| now < *at)
@@ -358,29 +385,69 @@ impl Liveness {
             }
             peer.ping(*key, now, out);
         }
-        self.find_due(tuning);
+        due.into_iter().for_each(|key| self.queue(key, tuning));
         silent
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        self.due
+        self.due.first().map(|(at, _)| *at)
     }
 
-    /// Makes a change that may put a peer's deadline off. A node with few peers finds the next, and is spared a wake-up.
+    fn open(&mut self, peer: PublicKey, debt: Debt, now: Duration, tuning: &Tuning) {
+        let usual = self.usual[debt.kind()];
+        self.change(peer, tuning, |peer| peer.open(debt, usual, now));
+    }
+
+    /// Makes a change that may put a peer's deadline off.
     fn relax(&mut self, peer: PublicKey, tuning: &Tuning, change: impl FnOnce(&mut Peer)) {
         self.peers.get_mut(&peer).map(change);
-        if self.peers.len() <= FEW_PEERS {
-            self.find_due(tuning);
+        self.tidy(tuning);
+    }
+
+    /// Makes a change that may bring a peer's deadline forward.
+    fn change(&mut self, key: PublicKey, tuning: &Tuning, change: impl FnOnce(&mut Peer)) {
+        let peer = self.peers.entry(key).or_default();
+        change(peer);
+        let deadline = peer.deadline(self.least_silence, tuning);
+        if deadline.is_some_and(|at| peer.queued_at.is_none_or(|queued_at| at < queued_at)) {
+            self.queue(key, tuning);
         }
     }
 
-    fn find_due(&mut self, tuning: &Tuning) {
-        self.due = self.peers.values().filter_map(|peer| peer.deadline(self.least_silence, tuning)).min();
+    /// Moves the first peers to their present deadlines, so that the node is not woken in vain.
+    fn tidy(&mut self, tuning: &Tuning) {
+        while let Some(&(at, key)) = self.due.first()
+            && self.peers[&key].deadline(self.least_silence, tuning) != Some(at)
+        {
+            self.queue(key, tuning);
+        }
     }
 
-    fn change(&mut self, peer: PublicKey, tuning: &Tuning, change: impl FnOnce(&mut Peer)) {
-        let peer = self.peers.entry(peer).or_default();
-        change(peer);
-        self.due = self.due.into_iter().chain(peer.deadline(self.least_silence, tuning)).min();
+    fn queue(&mut self, key: PublicKey, tuning: &Tuning) {
+        let peer = self.peers.get_mut(&key).expect("peers stay");
+        let deadline = peer.deadline(self.least_silence, tuning);
+        if let Some(old) = std::mem::replace(&mut peer.queued_at, deadline) {
+            self.due.remove(&(old, key));
+        }
+        self.due.extend(deadline.map(|at| (at, key)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_debt_that_is_paid_leaves_no_deadline_however_many_peers_are_watched() {
+        let (mut liveness, tuning, now) = (Liveness::default(), Tuning::default(), Duration::from_secs(1));
+        for number in 0..200 {
+            liveness.watch(&mut None, Some(PublicKey([number; 32])), now, &tuning);
+        }
+        let (idle, leader, committee) = (liveness.deadline(), PublicKey([7; 32]), Prefix::default());
+        liveness.batched(leader, committee, now, &tuning);
+        assert_eq!(liveness.deadline(), Some(now + tuning.ping_busy));
+        liveness.heard(leader, now + tuning.ping_busy / 2, &tuning);
+        liveness.settled(leader, committee, &tuning);
+        assert_eq!(liveness.deadline(), idle);
     }
 }

@@ -104,9 +104,18 @@ fn is_copying(replica: &Replica, host: &Host) -> bool {
     replica.applied == 0 && !(is_stalled && rule("core.stalled_copies_take_no_turn"))
 }
 
+/// The question of a review, unless `node` was asked less than `every` ago.
+pub fn ask_routinely(node: PublicKey, every: Duration, roster_size: Seq, host: &mut Host) {
+    let Host { steering, clocks, now, out, .. } = host;
+    if steering.reports.ask(node, every, roster_size, now.elapsed, out) {
+        clocks.tell_in_passing(node, *now, out);
+    }
+}
+
 /// Says how this node is.
 pub fn answer(asker: PublicKey, committees: &Committees, host: &mut Host) {
     let report = Report::own(committees, host);
+    host.clocks.tell_in_passing(asker, host.now, &mut host.out);
     host.out.send(asker, Message::Report(report));
     host.steering.reports.warned.extend(report.is_nearly_full.then_some(asker));
     let now = host.now.elapsed;
@@ -174,7 +183,7 @@ pub struct Reports {
 }
 
 impl Reports {
-    /// Asks `node`, unless it was asked less than `every` ago.
+    /// Asks `node`, unless it was asked less than `every` ago. Returns whether it did.
     pub fn ask(
         &mut self,
         node: PublicKey,
@@ -182,11 +191,11 @@ impl Reports {
         roster_size: Seq,
         now: Duration,
         out: &mut Outbox,
-    ) {
+    ) -> bool {
         let neighbour = self.nodes.entry(node).or_default();
         let gap = neighbour.asked_at.map(|at| now.saturating_sub(at));
         if node == out.me || gap.is_some_and(|gap| gap < every) {
-            return;
+            return false;
         }
         if neighbour.owes_since.is_some() {
             neighbour.silence += gap.unwrap_or_default().min(2 * every);
@@ -194,6 +203,7 @@ impl Reports {
         neighbour.owes_since.get_or_insert(now);
         (neighbour.asked_at, neighbour.met_at) = (Some(now), now);
         out.send(node, Message::HowAreYou(roster_size));
+        true
     }
 
     pub fn heard(&mut self, node: PublicKey, report: Report, now: Duration) {

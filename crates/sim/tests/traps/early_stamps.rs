@@ -85,7 +85,7 @@ fn a_brief_step_back_of_every_clock_makes_no_entry_look_old() {
 
 #[test]
 fn a_pause_of_the_leader_makes_no_entry_look_old() {
-    needs("core.ageing_writes_wait_for_clocks", UNTIMELY, || {
+    needs_beside("core.questions_carry_the_time", "core.ageing_writes_wait_for_clocks", UNTIMELY, || {
         let mut stage = idle_auction(quiet(A)?)?;
         stage.kill(C);
         stage.pause(A);

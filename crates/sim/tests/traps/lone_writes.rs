@@ -1,8 +1,8 @@
 //! What quiet committees cost their members, when a write is alone, a disk is slow or a member is dead.
 
-use crate::audience::follow;
+use crate::audience::{follow, send_bid};
 use crate::stage::*;
-use keelway_sim::{Failure, Plan, ms};
+use keelway_sim::{Failure, Letter, Plan, World, ms};
 
 const MEMBERS: [usize; 5] = [A, B, C, D, E];
 
@@ -150,6 +150,70 @@ fn members_whose_own_flushes_are_slow_do_not_ping_for_a_batch() {
         stage.take_letters();
         stage.bid(A, "slow")?;
         expect(sent(&mut stage, &["Ping"]) == 0, "nobody pings")
+    });
+}
+
+#[test]
+fn a_first_write_under_a_leader_is_followed_by_no_ping() {
+    holds(|| {
+        let mut stage = at_rest()?;
+        stage.make_leader(root(), B)?;
+        stage.bid(B, "the first")?;
+        stage.run_for(ms(2_000))?;
+        expect(sent(&mut stage, &["Ping"]) == 0, "nobody pings")
+    });
+}
+
+#[test]
+fn distance_alone_soon_earns_few_pings() {
+    needs("core.usual_silences_earn_no_pings", "few writes", || {
+        let mut stage = Stage::steady(Plan { link_delay: ms(45), ..Plan::calm(7, &[&MEMBERS]) })?;
+        let mut write = |count| {
+            stage.take_letters();
+            (0..count).try_for_each(|_| stage.bid(F, "far").and_then(|_| stage.run_for(ms(500))))?;
+            Ok::<_, Failure>(sent(&mut stage, &["Ping"]))
+        };
+        write(10)?;
+        expect(write(60)? <= 20, "few writes are followed by a ping")
+    });
+}
+
+#[test]
+fn a_first_stall_does_not_pass_for_distance() {
+    needs("core.late_first_answers_are_checked", "is replaced", || {
+        let mut stage = at_rest()?;
+        let user = stage.via(F);
+        for stall_ms in [Some(300), None] {
+            stage.run_for(ms(20_000))?;
+            stage.unnoticed(|stage| stage.bid(A, "before"))?;
+            stage.freeze(A);
+            let Some(stall_ms) = stall_ms else { break };
+            stage.run_for(ms(stall_ms))?;
+            stage.thaw(A);
+        }
+        send_bid(&mut stage, user, "waiting");
+        let has_heir = |world: &World| world.leader(root()).is_some_and(|leader| leader != A);
+        expect(stage.run_until(ms(400), has_heir)?, "a frozen leader is replaced")?;
+        stage.end()
+    });
+}
+
+#[test]
+fn the_time_is_told_beside_questions_and_answers() {
+    needs("core.questions_carry_the_time", "no more than", || {
+        let mut stage = at_rest()?;
+        stage.run_for(ms(30_000))?;
+        stage.take_letters();
+        (0..120).try_for_each(|_| stage.bid(A, "alone").and_then(|_| stage.run_for(ms(500))))?;
+        let letters = stage.take_letters();
+        let is_beside = |at: usize| {
+            let is_routine = |one: &Letter| ["HowAreYou", "Report"].contains(&one.kind);
+            let near = &letters[at.saturating_sub(1)..letters.len().min(at + 2)];
+            near.iter().any(|one| is_routine(one) && (one.from, one.to) == (letters[at].from, letters[at].to))
+        };
+        let alone = (0..letters.len()).filter(|at| letters[*at].kind == "Clock" && !is_beside(*at)).count();
+        println!("The time goes alone {alone} times.");
+        expect(alone == 0, "no more than a question and its answer wake a node")
     });
 }
 

@@ -21,7 +21,7 @@ use keelway_marks::rule;
 use keelway_member::committees::Committees;
 use keelway_member::lead::Lead;
 use keelway_member::replica::Replica;
-use keelway_member::steering::{Report, is_shared};
+use keelway_member::steering::{Report, is_shared, reports};
 use keelway_roster::Site;
 use keelway_roster::placement::{prefix_bits, salt, scramble};
 use keelway_roster::{Record, Standing};
@@ -288,15 +288,7 @@ impl Reviewer {
             self.evens_leads_from = host.now.elapsed + repair.review_every;
         }
         for (nodes, every) in [(&review.members, repair.review_every), (&review.awaited, repair.soon())] {
-            nodes.iter().for_each(|node| {
-                host.member.steering.reports.ask(
-                    *node,
-                    every,
-                    size,
-                    host.member.now.elapsed,
-                    &mut host.member.out,
-                )
-            });
+            nodes.iter().for_each(|node| reports::ask_routinely(*node, every, size, host));
         }
         (review.unfinished, !review.awaited.is_empty())
     }
