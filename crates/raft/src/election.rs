@@ -24,7 +24,7 @@ enum Phase {
     Voting,
 }
 
-/// How a replica came to be without a leader. It explains an election, and steers nothing.
+/// How a replica came to be without a leader. It explains an election, and no promise rests on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Vacancy {
     Start,
@@ -168,6 +168,9 @@ impl<M: Member> Raft<M> {
         }
         let Role::Seeker(seeker) = &mut self.role else { return };
         let wait = self.jitter.spread(backoff(self.timing.election, seeker.tries.saturating_sub(1)));
+        // An heir has no rival, and its links may be full. A second try would only throw away the votes on their way.
+        let is_heir = (phase, self.vacancy, seeker.tries) == (Phase::Voting, Vacancy::Handover, 0);
+        let wait = if is_heir && rule("raft.heirs_wait_for_their_votes") { VOTER_WAITS * wait } else { wait };
         seeker.retry_at = (!self.log.config().voters.is_empty()).then_some(now + wait);
         (seeker.phase, seeker.is_under_way) = (phase, true);
         seeker.grants.clear();

@@ -422,6 +422,19 @@ fn a_member_whose_gate_a_commit_lifts_says_so() {
     });
 }
 
+#[test]
+fn a_handover_over_slow_links_takes_one_term() {
+    const TWO_TERMS: &str = "a handover took a second election";
+    needs("raft.heirs_wait_for_their_votes", TWO_TERMS, || {
+        let mut world = World::led_by_a(&[A, B, C]);
+        let term = world.raft(A).term();
+        world.network = Box::new(|packet| vec![ms(if packet.from == B { 120 } else { 1 })]);
+        world.act(A, |raft, now| raft.transfer(now, Some(B)));
+        world.run(ms(5000));
+        demand(world.leader() == Some(B) && world.raft(B).term() == term + 1, TWO_TERMS)
+    });
+}
+
 /// A has an entry of its own where B and C have committed another, and now follows B.
 fn deposed_with_a_tail() -> World {
     let mut world = World::led_by_a(&[A, B, C]);
