@@ -25,6 +25,7 @@ fn every_rule_is_needed() {
         (Rule::LostMembersCount, CHANGE_AND_RESTORE, NO_LOSS),
         (Rule::VoteNamesStart, RESTORE, ONE_LEADER),
         (Rule::LiftOnCommit, RESTORE, NO_LOSS),
+        (Rule::NoticeCommitsWhatMatches, NOTICES, NO_LOSS),
         (Rule::NoteKeepsGates, NOTE, NO_LOSS),
         (Rule::NoteHasCounter, NOTE, NO_LOSS),
         (Rule::LatestRejoinOnly, MOVED_DISK, NO_LOSS),

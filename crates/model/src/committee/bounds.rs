@@ -28,6 +28,8 @@ pub enum Rule {
     BothHalves,
     /// Learners receive committed entries only (trap 26).
     LearnersGetCommittedOnly,
+    /// A notice commits only what the member is known to share with its leader.
+    NoticeCommitsWhatMatches,
     /// A child takes the parent's rejoins as of the carve-out (trap 19).
     ChildInheritsGate,
     /// A child starts when its carve-out commits.
@@ -77,6 +79,8 @@ pub struct Bounds {
     /// Writes, besides each leader's first entry.
     pub writes: u8,
     pub lost_answers: bool,
+    /// A leader may also tell a member of its commit alone, and gets no answer.
+    pub notices: bool,
     /// Process restarts, of any member.
     pub restarts: u8,
     /// Host restarts, of any member.
@@ -115,6 +119,7 @@ impl Bounds {
         terms: [2, 0],
         writes: 0,
         lost_answers: false,
+        notices: false,
         restarts: 0,
         reboots: 0,
         restorable: Members::NONE,

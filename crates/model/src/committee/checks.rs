@@ -9,6 +9,9 @@ const ONE_RESTORE: Bounds = Bounds { restorable: Members::of(&[1]), ..Bounds::CA
 const MOVE: Option<Members> = Some(Members::of(&[1, 2, 3]));
 
 pub const RESTORE: Bounds = Bounds { backups: true, writes: 1, ..ONE_RESTORE };
+
+/// The same, where commits also travel alone and unanswered.
+pub const NOTICES: Bounds = Bounds { notices: true, ..RESTORE };
 pub const NOTE: Bounds = Bounds { restarts: 1, ..ONE_RESTORE };
 pub const VOUCH: Bounds = Bounds { reboots: 1, vouches: 1, ..ONE_RESTORE };
 pub const POWER_CUT: Bounds = Bounds { reboots: 2, terms: [1, 0], ..Bounds::CALM };
@@ -103,6 +106,7 @@ pub fn quick() -> impl Iterator<Item = (&'static str, Bounds, &'static [&'static
 
 const QUICK: &[(&str, Bounds)] = &[
     ("restore", RESTORE),
+    ("notices", NOTICES),
     ("note", NOTE),
     ("vouch", VOUCH),
     ("power cut", POWER_CUT),
@@ -131,6 +135,7 @@ pub fn wide() -> impl Iterator<Item = (&'static str, Bounds, &'static [&'static 
 const WIDE: &[(&str, Bounds)] = &[
     ("restore, 3 terms", Bounds { terms: [3, 0], lost_answers: true, ..RESTORE }),
     ("moved disk, 3 terms", Bounds { terms: [3, 0], lost_answers: true, restarts: 1, ..MOVED_DISK }),
+    ("notices and moved disk", Bounds { notices: true, ..MOVED_DISK }),
     ("five, 2 terms", Bounds { terms: [2, 0], writes: 0, ..FIVE }),
     ("change and restore, 2 terms", Bounds { terms: [2, 0], ..CHANGE_AND_RESTORE }),
     ("carve-out and moved disk", Bounds { moves: true, ..CARVE_OUT }),

@@ -48,7 +48,7 @@ impl Bounds {
     }
 
     /// Whether both replicas run, and `to` goes along with the log of `from`.
-    fn listens(&self, state: &State, committee: Committee, from: Member, to: Member) -> bool {
+    pub(crate) fn listens(&self, state: &State, committee: Committee, from: Member, to: Member) -> bool {
         !self.is_stopped(state, from)
             && !self.is_stopped(state, to)
             && !self.withholds(state, committee, from, to)

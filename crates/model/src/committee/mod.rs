@@ -15,6 +15,7 @@ mod bounds;
 pub mod checks;
 mod consensus;
 mod host;
+mod notices;
 mod outside;
 mod replica;
 mod state;
@@ -50,6 +51,11 @@ pub enum Action {
         leader: Member,
         follower: Member,
         answered: bool,
+    },
+    Notice {
+        committee: Committee,
+        leader: Member,
+        follower: Member,
     },
     /// The member applies the carve-out.
     Replay(Member),
@@ -109,6 +115,8 @@ impl Model for Bounds {
                         };
                         actions.push(send(true));
                         actions.extend(self.lost_answers.then(|| send(false)));
+                        let notice = Action::Notice { committee, leader: member, follower: other };
+                        actions.extend(self.notices.then_some(notice));
                     }
                 }
                 actions.extend(self.cold_starts.then_some(Action::Clear { committee, counter: member }));
@@ -138,6 +146,9 @@ impl Model for Bounds {
             Action::Append { committee, leader, kind } => self.append(&mut state, committee, leader, kind)?,
             Action::Replicate { committee, leader, follower, answered } => {
                 self.replicate(&mut state, committee, leader, follower, answered)?;
+            }
+            Action::Notice { committee, leader, follower } => {
+                self.notice(&mut state, committee, leader, follower)?
             }
             Action::Replay(member) => self.replay(&mut state, member)?,
             Action::HearOfBirth(member) => self.hear_of_birth(&mut state, member)?,
