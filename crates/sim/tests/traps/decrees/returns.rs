@@ -5,6 +5,8 @@ use keelway_protocol::Outcome;
 use keelway_roster::{Record, Standing};
 
 const GONE: [usize; 3] = [A, B, C];
+/// The time that goes with a question reaches a peer even where a script withholds the question.
+const TELLS_THE_TIME: &str = "core.questions_carry_the_time";
 
 impl Stage {
     /// Replaces the auction's committee, which has been killed or cut off. Returns a node that holds the decree and
@@ -129,7 +131,7 @@ fn a_node_that_has_heard_of_a_decree_waits_for_it_though_it_is_slow_to_come() {
 
 #[test]
 fn a_lost_majority_that_is_retired_and_finds_nobody_is_called() {
-    needs("core.lost_nodes_are_called", OLD_ERA_SAVES, || {
+    needs_beside(TELLS_THE_TIME, "core.lost_nodes_are_called", OLD_ERA_SAVES, || {
         let mut stage = staged(two_committees(10), right())?;
         let backups = stage.backups(&[A])?;
         stage.lose(&GONE)?;
@@ -147,7 +149,7 @@ fn a_lost_majority_that_is_retired_and_finds_nobody_is_called() {
 
 #[test]
 fn a_lost_majority_that_is_retired_is_called_by_any_informed_node_in_reach() {
-    holds(|| {
+    let script = || {
         let mut stage = staged(two_committees(10), right())?;
         let backups = stage.backups(&[A])?;
         stage.lose(&GONE)?;
@@ -162,12 +164,14 @@ fn a_lost_majority_that_is_retired_is_called_by_any_informed_node_in_reach() {
         }
         stage.run_for(ms(60_000))?;
         stage.expect_no_old_era()
-    });
+    };
+    holds(script);
+    keelway_marks::without_rule(TELLS_THE_TIME, || holds(script));
 }
 
 #[test]
 fn a_lost_majority_that_is_called_fetches_a_decree_that_the_call_has_no_room_for() {
-    needs("core.long_decrees_are_fetched", OLD_ERA_SAVES, || {
+    needs_beside(TELLS_THE_TIME, "core.long_decrees_are_fetched", OLD_ERA_SAVES, || {
         let mut stage = staged(two_committees(10), right())?;
         // The decree names each of these committees.
         for child in (0..256).map(|at| Prefix::nth(at, 20)) {
