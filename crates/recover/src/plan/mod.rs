@@ -28,7 +28,7 @@ use crate::seed_file::Sources;
 use earlier::Proofs;
 use inquest::Inquest;
 use keelway_format::{
-    Action, Author, Decree, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits,
+    Action, Author, Decree, Directory, Era, FirstPolicy, Hash, NsId, Prefix, PublicKey, SecretKey, limits,
 };
 use keelway_marks::rule;
 use keelway_roster::version;
@@ -256,20 +256,28 @@ pub fn plan(
         return Err(Error::TooLarge(bytes));
     }
 
-    let origins = backups.origins();
+    let (origins, tails) = (backups.origins(), backups.unsettled());
     // A roster that no backup holds has not folded its founding in.
     let withholds = roster.fold.version().max(version::founded_at(&options.founding)) >= version::V0_7;
     let (taken, sources) =
         backups.merge((&mut decree, &pins), (&rotations, withholds), (&directory, options.spread), seed)?;
-    let unheard = unheard(&caller.holdings(&nodes, &decree.committees)?, &sources);
+    let held = caller.holdings(&nodes, &decree.committees)?;
+    let unheard = unheard(&held, &sources);
     if !unheard.0.is_empty() && rule("recover.plans_hear_every_node") {
         return Err(Error::NeedsBackups(unheard));
     }
     let seats = all_surveys.iter().flat_map(|(node, survey)| survey.seats.iter().map(|seat| (*node, seat)));
-    let unsettled = seats
+    let unsettled: Vec<_> = seats
         .filter(|(_, seat)| seat.unsettled_entries > 0 && decree.replaces(&seat.committee))
         .map(|(node, seat)| Unsettled { node, committee: seat.committee, entries: seat.unsettled_entries })
         .collect();
+    let lacking = unsettled.iter().filter(|one| withholds && !one.is_in(&tails, &directory));
+    let lacking = BTreeSet::from_iter(lacking.map(|one| one.node));
+    let lacking = held.iter().filter(|one| lacking.contains(&one.node.key) && one.digest != Hash::default());
+    let lacking = named(BTreeMap::from_iter(lacking.map(|one| (one.node.key, one.node))).into_values());
+    if !lacking.0.is_empty() && rule("recover.plans_hear_of_every_tail") {
+        return Err(Error::NeedsBackups(lacking));
+    }
     let seated = decree::ever_seated(&decree, &directory);
     let lost_members = seated.intersection(&lost).filter_map(|key| inquest.nodes.get(key));
     let lost_members = lost_members.map(|node| (node.clone(), all_surveys.contains_key(&node.key))).collect();
@@ -328,6 +336,21 @@ fn given_up(
         directory.latest(committee).is_some_and(|latest| !led.contains(&(*committee, latest.era())))
     };
     inquest.harmed(directory).into_iter().chain(replace.iter().copied()).filter(has_no_leader).collect()
+}
+
+impl Unsettled {
+    /// Whether a backup may have these entries: its node's own has some, or another has as many. A backup leaves out
+    /// those of a child that a decree has taken, so none is asked for then.
+    fn is_in(&self, tails: &[(PublicKey, Vec<(NsId, u64)>)], directory: &Directory) -> bool {
+        let era = directory.era_at(&self.committee);
+        let later = directory.decrees().filter(|known| known.decree.era > era);
+        later.flat_map(|known| &known.decree.committees).any(|new| self.committee.is_above(&new.committee))
+            || tails.iter().any(|(node, runs)| {
+                let under = runs.iter().filter(|(ns, _)| self.committee.covers(*ns));
+                under.map(|(_, count)| count).sum::<u64>()
+                    >= if *node == self.node { 1 } else { self.entries }
+            })
+    }
 }
 
 /// The nodes that hold something other than any backup does.

@@ -42,6 +42,24 @@ fn a_power_cut_a_moment_after_a_write_loses_nothing_by_the_resumption() {
 }
 
 #[test]
+fn an_earlier_backup_that_lacks_only_that_write_will_not_do() {
+    const ASKS: &str = "the plan asks for the survivor's backup";
+    needs("recover.plans_hear_of_every_tail", ASKS, || {
+        let mut stage = staged(two_committees(7), right())?;
+        let backups = stage.backups(&[A, D])?;
+        stage.bid(A, "last")?;
+        stage.run_for(ms(25))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power_harshly(node));
+        stage.start(B);
+        stage.run_for(ms(3_000))?;
+        let plan = stage.world.draft_recovery(PlanInputs { backups, ..Default::default() })?;
+        expect(matches!(plan, Err(keelway_recover::Error::NeedsBackups(_))), ASKS)?;
+        stage.recover()?;
+        stage.end_in(1, G, &ALL)
+    });
+}
+
+#[test]
 fn after_half_a_second_the_seed_has_the_write() {
     holds(|| seeds_hold_all(|node| recovered_after_a_power_cut(node, ms(525))));
 }
