@@ -11,6 +11,8 @@
 //! A gateway leaves a member in one of two ways. If the member lags, only new requests and follows go elsewhere, so a
 //! slow committee is never sent anything twice. If it has dropped requests, or has gone silent, they are sent again.
 
+mod crowd;
+
 use crate::canaries::Canaries;
 use crate::credit::Credit;
 use crate::outbox::Outbox;
@@ -18,6 +20,7 @@ use crate::patience::Patience;
 use crate::scrutiny::Probe;
 use crate::witnesses::Seat;
 use crate::{Context, Limits, Output};
+use crowd::Spacing;
 use keelway_flow::{Budget, Rate};
 use keelway_format::{Era, Prefix, PublicKey};
 use keelway_marks::{mark, rule};
@@ -75,6 +78,8 @@ pub(crate) enum Kind {
 enum Flaw {
     /// It serves, but would rather that others did.
     Crowded,
+    /// It has been dialled, and has yet to offer.
+    Unheard,
     Lagging,
     Lost,
 }
@@ -97,6 +102,11 @@ struct Rank {
     distance: Distance,
     is_busy_leader: bool,
     lot: u64,
+}
+
+/// From half of `mean` to three halves. Each gateway has its own, so that those which begin together do not go on so.
+fn own_period(mean: Duration, out: &Outbox) -> Duration {
+    mean / 2 + mean * (salt(&out.me.0) % 1024) as u32 / 1024
 }
 
 /// One of the committee's other members, drawn at random.
@@ -153,6 +163,9 @@ pub(crate) struct Route {
     review_at: Duration,
     first_answered_at: Option<Duration>,
     pub may_be_in_crowd: bool,
+    /// They hold back only a route that is in a [`crowd`].
+    dials: Spacing,
+    resends: Spacing,
     is_frugal: bool,
     answers: Budget,
     regular_until: Duration,
@@ -191,6 +204,8 @@ impl Route {
             review_at: now,
             first_answered_at: None,
             may_be_in_crowd,
+            dials: Spacing::default(),
+            resends: Spacing::default(),
             is_frugal: false,
             answers: Budget::default(),
             regular_until: Duration::ZERO,
@@ -257,6 +272,9 @@ impl Route {
         }
         if self.open == 0 && (self.member.is_none() || was_frugal) {
             self.member = self.best(out, cx);
+            if self.member.is_some_and(|member| !out.is_linked(member)) {
+                self.dials.begin(out, cx.now);
+            }
         }
         if self.waiting == 0 {
             self.credit.granted_bytes.take_if(|_| self.heard_at + CREDIT_LASTS < cx.now);
@@ -378,10 +396,15 @@ impl Route {
         self.pace = outlook.throttle.pace();
         self.credit.granted_bytes = Some(outlook.throttle.credit_bytes as usize);
         self.enter_term(from, outlook, out, cx);
+        // Its writers may soon be steered to a hub, and the members are greeting a crowd.
+        let puts_off = turns_busy && self.is_frugal && rule("gateway.crowds_dial_one_member_at_a_time");
+        if puts_off {
+            self.review_at = cx.now + own_period(REVIEW_EVERY, out);
+        }
         if self.pace.is_some() || !self.answers.take(RARE_ANSWERS, cx.now) {
             self.be_regular(cx.now);
         }
-        if turns_busy || (self.review_at <= cx.now && !self.is_frugal) {
+        if (turns_busy && !puts_off) || (self.review_at <= cx.now && !self.is_frugal) {
             self.review(out, cx);
         }
     }
@@ -398,17 +421,16 @@ impl Route {
 
     /// Asks after the leader if it is avoided, and after the members that would be better than the one in use.
     fn review(&mut self, out: &mut Outbox, cx: Context<'_>) {
-        // Each gateway has a period of its own, so that those which have left a member do not return together.
-        let part = (salt(&out.me.0) % 1024) as u32;
-        self.review_at = cx.now + REVIEW_EVERY / 2 + REVIEW_EVERY * part / 1024;
+        self.review_at = cx.now + own_period(REVIEW_EVERY, out);
         let Some(present) = self.member.map(|member| self.rank(member, out, cx)) else { return };
-        for node in self.members(cx) {
-            if self.is_better(self.rank_if_well(node, out, cx), present)
-                || (self.avoided.contains_key(&node) && self.leader == Some(node))
-            {
-                out.tell_member(node, ToMember::Who(self.committee));
-            }
+        let mut wanted = Vec::from_iter(self.members(cx).filter(|node| {
+            self.is_better(self.rank_if_well(*node, out, cx), present)
+                || (self.avoided.contains_key(node) && self.leader == Some(*node))
+        }));
+        if self.is_in_crowd() {
+            wanted = self.with_one_dial(wanted, self.dials.is_over(cx.now), out, cx);
         }
+        wanted.into_iter().for_each(|node| out.tell_member(node, ToMember::Who(self.committee)));
     }
 
     /// `from` offers to serve.
@@ -436,7 +458,12 @@ impl Route {
         match self.doubted {
             // If it had dropped any request, it would have said so.
             Some((node, _)) if node == from => self.doubted = None,
-            Some((node, _)) if node != outlook.leader => self.fail(node, out, cx),
+            Some((node, since))
+                if node != outlook.leader || (self.is_in_crowd() && since + DOUBT_FOR <= cx.now) =>
+            {
+                self.resends.begin(out, cx.now);
+                self.fail(node, out, cx)
+            }
             _ => {}
         }
         let rank = |node| self.rank(node, out, cx);
@@ -484,6 +511,9 @@ impl Route {
     /// `node` has not answered a ping.
     pub fn silent(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
         self.doubted.take_if(|(other, _)| !self.targets.iter().any(|(target, _)| target == other));
+        if self.is_in_crowd() && self.holds(node) && self.doubted.is_none_or(|(other, _)| other == node) {
+            return self.doubt_in_crowd(node, out, cx);
+        }
         let (doubted, since) = *self.doubted.get_or_insert((node, cx.now));
         let is_spared = doubted == node && (cx.now < since + DOUBT_FOR || !rule("core.doubt_ends"));
         if self.holds(node) && is_spared && rule("core.silence_resends_nothing") {
@@ -495,8 +525,13 @@ impl Route {
 
     /// `node` cannot be reached.
     pub fn fail(&mut self, node: PublicKey, out: &mut Outbox, cx: Context<'_>) {
-        self.avoided.insert(node, Flaw::Lost);
+        let was_dialled = self.avoided.insert(node, Flaw::Lost) == Some(Flaw::Unheard);
+        let is_wanted = was_dialled && self.open > 0 && (self.member.is_none() || self.doubted.is_some());
         self.forsake(node, out, cx);
+        if is_wanted {
+            self.dials = Spacing::default();
+            self.seek_in_crowd(self.member, out, cx);
+        }
     }
 
     /// Messages to or from `node` have been lost, which says nothing of its leader.
@@ -524,7 +559,11 @@ impl Route {
             // A member that drops requests has lost its leader, and the others may not have noticed.
             // But a lost operator voids thousands of quiet follows, and each of their dials is taken from the busy.
             let is_sparing = self.may_be_in_crowd && self.pace.is_none() && self.waiting == 0;
-            if self.avoided.contains_key(&node) || (is_sparing && rule("gateway.quiet_follows_dial_nobody")) {
+            if self.is_in_crowd() {
+                self.seek_in_crowd(Some(node), out, cx)
+            } else if self.avoided.contains_key(&node)
+                || (is_sparing && rule("gateway.quiet_follows_dial_nobody"))
+            {
                 self.seek(out, cx)
             } else {
                 self.seek_everyone(out, cx)
@@ -587,13 +626,16 @@ impl Route {
         out: &mut Outbox,
         cx: Context<'_>,
     ) -> BTreeSet<PublicKey> {
-        let is_sparing =
-            self.may_be_in_crowd && self.pace.is_none() && rule("gateway.slow_routes_dial_nobody");
+        let is_sparing = self.is_in_crowd()
+            || (self.may_be_in_crowd && self.pace.is_none() && rule("gateway.slow_routes_dial_nobody"));
         if let Some(member) = self.member.filter(|_| std::mem::take(&mut self.is_slow) && is_sparing) {
             (self.sought_at, self.seeks) = (cx.now, self.seeks + SLOW_SEEKS);
             self.seeks_in_vain = self.seeks_in_vain.max(2);
             out.tell_member(member, ToMember::Who(self.committee));
             return [member].into();
+        }
+        if self.is_in_crowd() {
+            return self.seek_after_stall_in_crowd(out, cx);
         }
         if is_sparing && !is_rare {
             // Many committees have not all moved at once.

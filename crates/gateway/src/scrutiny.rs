@@ -130,6 +130,9 @@ impl Gateway {
         for (committee, request) in oldest {
             let Some((_, suspect, ns)) = request else { continue };
             let Some(sent_to) = other_member((committee, suspect), &mut self.out, cx) else { continue };
+            if !self.routes.of(committee).may_probe(sent_to, &self.out, cx.now) {
+                continue;
+            }
             let tag = self.next_order();
             self.routes.of(committee).probe = Some(Probe { suspect, sent_to, tag, answered_at: None });
             let request = Request::Query { tag, ns, token: None, query: Query::Locate };
