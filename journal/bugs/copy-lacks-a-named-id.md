@@ -1,23 +1,17 @@
-# A newcomer copies the loss of a named ID among forgotten ones
+# A newcomer copied the loss of a named ID among forgotten ones
 
 Scripts: none
-State: open
+State: fixed
 
-A model that read the journal of 0.6.0 found it. A named write is saved and trimmed, and an hour later its neighbours' automatic IDs are forgotten. The leader's index then loses that ID's row, with every checksum sound. A newcomer copies from that leader, and once it leads, a retry of the write lands a second time.
+A model that read the journal of 0.6.0 found it. A named write was saved and trimmed, and an hour later its neighbours' automatic IDs were forgotten. The leader's index then lost that ID's row, with every checksum sound. A newcomer copied from that leader, and once it led, a retry of the write landed a second time.
 
-## Cause
+Catch-up checks that a copy has an ID for each trimmed entry, but only past the forgotten ones. Below them, nothing says which entries had names. So it now also fetches a second voter's named IDs for that stretch, and files both before the gap ends (`member/replica/named_ids.rs`). One question covers all the gaps of a step.
 
-Catch-up checks that a copy has an ID for each trimmed entry, but only past the forgotten ones (crates/member/src/replica/tally.rs). Below them, nothing says which entries had names.
-
-## What was weighed
-
-No fix has been built.
-
-| Option | What stands in the way |
+| Weighed | Why not |
 |---|---|
-| A second voter counts its named IDs in the gap | It must scan them for each gap, and the copy must wait for that before it files its last part. A voter that hears no second one gains nothing. This is the likeliest fix |
-| The source checks itself against a stored count | Disks of earlier releases have no such count, and a member that copies only a part of a gap cannot add one to its own |
+| A second voter counts its named IDs | It scans as much, the counts must leave out repeats, and a mismatch only stalls the copy |
+| The source checks itself against a stored count | Disks of earlier releases have no such count, and annexed IDs are dropped unread |
 
-## Test
+It needs network version 13. Such a copy sends its named IDs twice, and takes a round trip more for each step that has such a gap. A voter that hears from no second one for a second goes on without them, as it must for [absent namespaces](bare-majority-calls-namespace-absent.md).
 
-`a_newcomer_gets_a_named_id_that_its_leader_has_lost_among_the_forgotten_ones` in crates/sim/tests/traps/open.rs fails.
+The test is `a_newcomer_gets_a_named_id_that_its_leader_has_lost_among_the_forgotten_ones`, with and without the rule.

@@ -126,6 +126,12 @@ pub enum Reading {
         fetch: Fetcher,
         namespaces: Vec<NsId>,
     },
+    NamedIds {
+        fetch: Fetcher,
+        spans: Vec<Span>,
+        after: Option<keelway_format::Fingerprint>,
+        max_bytes: usize,
+    },
     Heads {
         fetch: Fetcher,
         namespaces: Vec<NsId>,
@@ -303,6 +309,7 @@ impl Reading {
             | Self::Dropped { fetch, .. }
             | Self::Expired { fetch, .. }
             | Self::Held { fetch, .. }
+            | Self::NamedIds { fetch, .. }
             | Self::Heads { fetch, .. }
             | Self::OldUses { fetch, .. }
             | Self::Leave { fetch, .. }
@@ -380,6 +387,10 @@ impl Reading {
                     fetch,
                     Got::Held(namespaces.into_iter().map(held).collect::<Result<_, StoreError>>()?),
                 )
+            }
+            Self::NamedIds { fetch, spans, after, max_bytes } => {
+                let spans = Vec::from_iter(spans.iter().map(|span| (span.ns, span.from..=span.to)));
+                Served::Member(fetch, Got::NamedIds(store::read_named_ids(disk, &spans, after, max_bytes)?))
             }
             Self::Heads { fetch, namespaces } => {
                 let heads =

@@ -66,7 +66,7 @@ pub use page::{Slice, TILE_LEVEL, read, read_runs, read_within, run_end, tree_at
 pub use recount::recount;
 pub use recovery::{Ending, Opened, disk_id, init, journal_tail, open, open_with, scan_meta};
 pub use refunds::{ID_BYTES, Refund, refunds};
-pub use remains::{FirstParts, Remains, RemainsCursor, read_remains};
+pub use remains::{FirstParts, NamedIds, Remains, RemainsCursor, read_named_ids, read_remains};
 pub use removal::{Expiry, Removal, forget_some, held_bytes, highest_floor, retention_floor, trim_floor};
 pub use salvage::{Salvaged, salvage_journal, salvage_record, salvage_tail, size_if_whole};
 pub use scrubber::Scrubber;

@@ -9,8 +9,9 @@ use crate::summary::Summary;
 use crate::{Disk, Forgotten, ID_BYTES, Removal, Result, StoreError, View, extent, ids, refunds, removal};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use keelway_format::limits::{DEADLINE_AHEAD_MS, PAGE_BYTES};
-use keelway_format::{Bucket, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
+use keelway_format::{Bucket, Entry, Fingerprint, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
 use keelway_marks::{mark, rule};
+use std::ops::RangeInclusive;
 
 /// A part reads up to this many pages of IDs that are not asked for.
 const READ_PER_SENT: usize = 32;
@@ -171,6 +172,63 @@ fn read_part(
     }
     part.keep_from(from);
     Ok(part)
+}
+
+/// Some of one namespace's named IDs. Every member can go on from another's part.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NamedIds {
+    pub ns: NsId,
+    ids: Vec<(Fingerprint, Seen)>,
+    /// None in the last part.
+    pub last_read: Option<Fingerprint>,
+}
+
+impl NamedIds {
+    /// Its IDs, if it has any, as an earlier part of the copy that ends with `last`.
+    pub fn before(self, last: &Remains) -> Option<Remains> {
+        let ids = Vec::from_iter(
+            self.ids.into_iter().map(|(fingerprint, seen)| (IdKey { bucket: None, fingerprint }, seen)),
+        );
+        let (tree, policy) = (Frontier::default(), Vec::new());
+        let mut part = Remains { ids, tree, policy, next: None, ..*last };
+        part.put_before(last);
+        (!part.ids.is_empty()).then_some(part)
+    }
+}
+
+/// The named IDs of these entries, in order, until it has read about `max_bytes`. The first span's begin `after` that ID.
+pub fn read_named_ids(
+    disk: &Disk,
+    spans: &[(NsId, RangeInclusive<Seq>)],
+    after: Option<Fingerprint>,
+    max_bytes: usize,
+) -> Result<Vec<NamedIds>> {
+    extent::with_view(disk, |view| {
+        let (mut parts, mut bytes, mut after) = (Vec::new(), 0, after);
+        for (ns, seqs) in spans {
+            let (summary, after) = (Summary::read(view, *ns)?, after.take());
+            // IDs go from the summary to the shelf at any time, so every part has those of the summary.
+            let (mut ids, mut last_read) = (summary.ids, None);
+            if let Some(shelf) = summary.shelf {
+                let all = Key::shelf(shelf, Kind::Named);
+                let first = after.map_or(all.clone(), |after| all.clone().bytes(&after.0).bytes(&[0]));
+                rows::scan(view, first, all.last(), |key, row| {
+                    ids.extend(ids::in_row(disk, Kind::Named, key, row)?);
+                    bytes += SENT_ID_BYTES;
+                    last_read = ids.last().filter(|_| bytes >= max_bytes).map(|(id, _)| id.fingerprint);
+                    Ok(go_on_if(last_read.is_none()))
+                })?;
+            }
+            ids.retain(|(id, seen)| id.bucket.is_none() && seen.bears_on(seqs));
+            bytes += SENT_ID_BYTES * (1 + ids.len());
+            let ids = ids.into_iter().map(|(id, seen)| (id.fingerprint, seen)).collect();
+            parts.push(NamedIds { ns: *ns, ids, last_read });
+            if bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(parts)
+    })
 }
 
 /// A bucket that is no later than that of any automatic ID from entry `from` on.

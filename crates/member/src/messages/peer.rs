@@ -429,6 +429,9 @@ pub enum Want {
     Heads(Vec<NsId>),
     /// The next part of a [`Got::Leave`] that was cut after this entry. It needs version 13, and no stamp.
     LeaveAfter(NsId, Seq),
+    /// The named IDs of these entries on the disk of a voter that has applied this index. Those of the first span begin
+    /// after the given one. It needs version 13, and no stamp.
+    NamedIds(Index, Vec<Span>, Option<keelway_format::Fingerprint>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -494,4 +497,6 @@ pub enum Got {
         floors: Vec<(NsId, Seq)>,
         next: Option<NsId>,
     },
+    /// For the first few of the spans.
+    NamedIds(Vec<keelway_store::NamedIds>),
 }

@@ -107,6 +107,7 @@ impl Replica {
                     | Want::Dropped(_)
                     | Want::Expired(_)
                     | Want::Held(..)
+                    | Want::NamedIds(..)
                     | Want::Roots(..)
                     | Want::Explained { .. }
                     | Want::OldUses(..)
@@ -165,6 +166,11 @@ impl Replica {
             Want::Held(applied, mut namespaces) if applied <= self.applied => {
                 namespaces.retain(|ns| may_copy(*ns));
                 Reading::Held { fetch, namespaces }
+            }
+            Want::NamedIds(applied, spans, after)
+                if applied <= self.applied && spans.iter().all(|span| may_copy(span.ns)) =>
+            {
+                Reading::NamedIds { fetch, spans, after, max_bytes: host.tuning.catch_up_bytes }
             }
             Want::Heads(mut namespaces) => {
                 namespaces.truncate(crate::heads::ASKED_AT_ONCE);

@@ -3,7 +3,7 @@
 //! It weighs the leader's offer (`offers`), lists the namespaces that have changed since its own log time (`survey`),
 //! and fetches the entries that it lacks (`fetches`). It checks them as it would a leader's batch, and that they are
 //! committed (`ends`). Then they go straight to the index, so a catch-up that breaks off loses nothing. It passes over
-//! trimmed entries only with leave to drop them (`gaps`), and with all their IDs (`tally`).
+//! trimmed entries only with leave to drop them (`gaps`), and with all their IDs (`tally`, `named_ids`).
 //!
 //! Raft jumps to the offer's position once a second member has confirmed that nothing is missing (`witness`), and all
 //! is on disk.
@@ -13,6 +13,7 @@ use super::ends::Ends;
 use super::fetches::Fetches;
 use super::gaps::Gaps;
 use super::ledger::Carved;
+use super::named_ids::SecondIds;
 use super::offers::Credit;
 use super::survey::Survey;
 use super::tally::Tally;
@@ -63,6 +64,7 @@ pub(super) struct Import {
     /// The entries that came with them, to be checked once they are filed. None if they came as a part of a long copy.
     after_remains: Option<Candidate>,
     tally: Tally,
+    second_ids: SecondIds,
     /// The entries in that copy that decide its retention.
     retention: Vec<Entry>,
     /// The update after which all is on disk.
@@ -155,6 +157,7 @@ impl Replica {
             ends_of_remains: Ends::default(),
             after_remains: None,
             tally: Tally::default(),
+            second_ids: SecondIds::default(),
             retention: Vec::new(),
             sync: None,
         })
@@ -219,6 +222,7 @@ impl Replica {
         let is_second = import.peers.others().any(|voter| voter == from);
         match got {
             Got::Held(held) if is_second => return import.gaps.hear(held),
+            Got::NamedIds(parts) if is_second => return import.second_ids.hear(from, token, parts),
             Got::Roots(roots) if is_second => return import.all_ends().for_each(|ends| ends.hear(&roots)),
             // Its log time is that of a later position, and no entry from before it would ever be listed again.
             Got::Witness(.., time)
@@ -582,7 +586,7 @@ impl Import {
     /// Goes through the witness's list again without these, and leaves them to the log or to a late witness.
     fn pass_over(&mut self, namespaces: Vec<NsId>) {
         (self.batches, self.remains, self.after_remains, self.ends_of_remains) = Default::default();
-        (self.fetches, self.tally, self.retention, self.asked) = Default::default();
+        (self.fetches, self.tally, self.second_ids, self.retention, self.asked) = Default::default();
         self.survey.passed_over.extend(namespaces);
         self.survey.list_again(self.survey.offer.stamp);
         self.witnesses.is_missed = true;
@@ -671,11 +675,18 @@ impl Import {
                 verdict => return verdict,
             }
         }
+        if ends_a_gap && !host.storage.is_backlogged(&host.tuning) {
+            match self.second_ids.complete((&self.remains, applied), &mut self.peers, replica, host) {
+                Verdict::MayPass => {}
+                verdict => return verdict,
+            }
+        }
         if host.storage.is_backlogged(&host.tuning) || (ends_a_gap && !host.spaces.skip_to(ns, size, now)) {
             return busy;
         }
         let remains = self.remains.pop_front().expect("it was looked at");
         mark("core.import_of_trimmed");
+        self.second_ids.end_gap();
         if self.after_remains.is_none() {
             self.fetches.skip((ns, size), remains.next.clone(), &mut host.catch_up.lookahead, &host.tuning);
         }

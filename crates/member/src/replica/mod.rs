@@ -16,6 +16,7 @@ mod held;
 mod import;
 mod inheritance;
 mod ledger;
+mod named_ids;
 mod offers;
 mod old_uses;
 mod outgoing;

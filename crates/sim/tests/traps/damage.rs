@@ -63,6 +63,38 @@ fn a_newcomer_takes_no_trimmed_entries_without_their_ids() {
 }
 
 #[test]
+fn a_newcomer_gets_a_named_id_that_its_leader_has_lost_among_the_forgotten_ones() {
+    const FIRST: &str = "a retry learns its first number";
+    needs("core.named_ids_come_from_two_voters", FIRST, || {
+        let mut plan = plan();
+        // The IDs take several answers.
+        plan.tuning.catch_up_bytes = 256;
+        let mut stage = Stage::with(plan)?;
+        let order = |stage: &mut Stage, number: usize| {
+            let mut order = stage.signed_bid("a named bid", 30_000).body.clone();
+            order.id = WriteId::from_text(&format!("order {number}"), order.id.deadline());
+            keelway_format::Hashed::new(order.sign(&stage.bidder))
+        };
+        let mut saved = Vec::new();
+        for number in 0..40 {
+            let order = order(&mut stage, number);
+            saved.push((order.fingerprint, number, stage.offer(A, &order)?));
+        }
+        let ((lost, number, first), floor) =
+            (saved.into_iter().max_by_key(|one| one.0).unwrap(), stage.bid(A, "a later bid")?);
+        crate::forgetting::trim_and_age(&mut stage, floor)?;
+        lose_rows(&mut stage, A, |key| key.ends_with(&lost.0))?;
+        stage.move_to(root(), &[A, B, D])?;
+        stage.make_leader(root(), D)?;
+        let retry = order(&mut stage, number);
+        expect(
+            matches!(first, keelway_protocol::Outcome::Saved(_)) && stage.offer(D, &retry)? == first,
+            FIRST,
+        )
+    });
+}
+
+#[test]
 fn a_node_that_has_met_damage_does_not_start_on_it_again() {
     needs("store.damage_is_remembered", "C's disk does not open", || {
         let mut plan = plan();

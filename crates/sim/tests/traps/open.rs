@@ -1,10 +1,9 @@
 //! Faults that are not cured. Each script fails, and the README's known issues describe it.
 
 use crate::damage::lose_rows;
-use crate::forgetting::trim_and_age;
 use crate::stage::*;
-use keelway_format::{Action, Hashed, WriteId, encode};
-use keelway_protocol::{Answer, Outcome, Question};
+use keelway_format::{Action, encode};
+use keelway_protocol::{Answer, Question};
 use keelway_sim::ms;
 
 #[test]
@@ -19,26 +18,6 @@ fn clocks_that_are_all_fast_at_boot_take_no_log_time_ahead() {
         let log_times =
             stage.status(A).into_iter().flat_map(|status| status.replicas).map(|one| one.log_time_ms);
         expect(log_times.max() <= Some(stage.time().0 + 1_000), "log time is not ahead")
-    });
-}
-
-#[test]
-#[ignore = "fails: among forgotten IDs, a copy cannot show that it lacks a named one"]
-fn a_newcomer_gets_a_named_id_that_its_leader_has_lost_among_the_forgotten_ones() {
-    holds(|| {
-        let mut stage = Stage::new()?;
-        let mut order = stage.signed_bid("a named bid", 30_000);
-        order.body.id = WriteId::from_text("order 1", order.body.id.deadline());
-        let order = Hashed::new(order.body.sign(&stage.bidder));
-        let (first, floor) = (stage.offer(A, &order)?, stage.bid(A, "a later bid")?);
-        trim_and_age(&mut stage, floor)?;
-        lose_rows(&mut stage, A, |key| key.ends_with(&order.fingerprint.0))?;
-        stage.move_to(root(), &[A, B, D])?;
-        stage.make_leader(root(), D)?;
-        let mut retry = order.body.clone();
-        retry.id = WriteId::from_text("order 1", stage.time().plus_ms(30_000));
-        let retry = stage.offer(D, &retry.sign(&stage.bidder.clone()))?;
-        expect(matches!(first, Outcome::Saved(_)) && retry == first, "a retry learns its first number")
     });
 }
 
