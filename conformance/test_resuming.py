@@ -4,8 +4,10 @@ import os
 import signal
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
+import keelway
 import pytest
 
 from rig import ALICE, BINARY, BOB, OWNER, Client, Connect, Network, fate
@@ -313,3 +315,35 @@ def test_a_lost_placement_is_repeated_in_one_entry(network: Network, connect: Co
     recover_past_a_bad_byte(network, client, client.create("marker"))
     assert resume(client, ns) == 4
     assert [entry["kind"] for entry in network.log(ns)[1:]] == ["resume", "set", "resume"]
+
+
+def test_new_owners_resume_after_a_survivors_change_of_owners_and_later_bid(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    ns = client.create()
+    client.call("grant", ns, keys=[BOB.public])
+    network.back_up(ns)
+    leader = network.leader(ns)
+    [config] = [
+        network.home / f"dev/{one['name']}/node.toml" for one in network.nodes() if one["url"] == leader
+    ]
+    owner, bidder = (keelway.Key.from_seed(bytes.fromhex(key.seed)) for key in (OWNER, BOB))
+    with keelway.Client(leader, network.id, key=owner, timeout=0.3, stay=True) as direct:
+        while not network.payloads(ns):
+            with suppress(keelway.Unknown):
+                direct.write(ns, "before", key=bidder)
+        # Only the leader stores the next two, and cannot tell that nobody else has.
+        network.freeze(*(url for url in network.urls if url != leader))
+        with pytest.raises(keelway.Unknown):
+            direct.rotate(ns, [ALICE.public])
+        with pytest.raises(keelway.Unknown):
+            direct.write(ns, "last", key=bidder)
+    backup = network.home / "leader.kwb"
+    network.cli("node", "backup", str(backup), "--config", str(config))
+    network.kill(*network.urls)
+    recover(network, backup)
+    assert resume(client, ns) == "not_yet: not_entitled"
+    assert client.call("resume", ns, ALICE, open=True)["outcome"] == "saved"
+    log = [one for one in client.read(ns, ALICE) if isinstance(one, dict) and one["kind"] == "data"]
+    assert bytes.fromhex(log[-1]["data"]) == b"last"

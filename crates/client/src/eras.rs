@@ -92,8 +92,17 @@ impl Client {
         access: Access,
         open: bool,
     ) -> Result<(Era, Vec<Change>), ReadError> {
-        let Answer::Policy(policy) = self.ask(ns, access, Question::Policy).await? else {
-            unreachable!("the policy was asked for")
+        let policy = match self.ask(ns, access, Question::Policy).await {
+            Ok(Answer::Policy(policy)) => policy,
+            Ok(_) => unreachable!("the policy was asked for"),
+            // Only the withheld entries may name this key as an owner.
+            Err(ReadError::Frozen { era })
+                if let shut = (Change::Resume { era, open: false })
+                    && self.withheld(ns, shut.clone(), era).await.is_some() =>
+            {
+                return Ok((era, vec![shut]));
+            }
+            Err(error) => return Err(error),
         };
         let resumption @ Resumption { era, .. } = Resumption::new(&policy, open);
         let lost = if resumption.heeds_losses() {

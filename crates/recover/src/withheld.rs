@@ -5,7 +5,7 @@
 //! resumes the namespace, which [says](keelway_format::Body::kept) that its era begins with them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use keelway_format::{Era, Hash, NsId, Run, Seq, Setting, Time};
+use keelway_format::{Era, Hash, NsId, Owners, Run, Seq, Setting, Time};
 use std::collections::BTreeMap;
 
 /// The most that one namespace's runs may weigh. They share a batch with other writes, and that must fit a message.
@@ -23,6 +23,8 @@ pub struct Withheld {
     pub kept: Seq,
     /// The entries after `size` that may have been saved.
     pub tail: Vec<Run>,
+    /// The owners that the tail's last change of owners names. Only they can resume after it.
+    pub successors: Option<Owners>,
     /// The lost changes that lead to the latest recovery commitment or closing time, and those that may undo what else
     /// they set. They are saved again just before the write that resumes the namespace, since no later entry can have
     /// their stamps.
@@ -84,5 +86,19 @@ impl Withheld {
 
     pub fn is_empty(&self) -> bool {
         self.kept == self.size && self.tail.is_empty() && self.handovers.is_empty() && self.heirs.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[ignore = "open: tail-is-cut-short"]
+    fn a_tail_keeps_all_the_batches_that_can_be_in_flight() {
+        let run = Run { time: Time(0), count: 1, writes: vec![0; 1 << 20].into() };
+        let mut withheld = Withheld { tail: vec![run; 16], ..Withheld::default() };
+        withheld.shorten();
+        assert_eq!(withheld.tail_entries(), 16);
     }
 }

@@ -6,14 +6,16 @@
  * An owner that cannot sign alone cannot set the mark, so there the listing itself is looked for.
  */
 
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { History, RANK } from "./app-history.js";
 import { CatalogOwners } from "./app-listing.js";
 import { Rights } from "./app-rights.js";
 import { NOT_ENTITLED, Sweeper } from "./app-sweep.js";
 import type { Client } from "./client.js";
+import { decode } from "./format/codec.js";
 import { settingsOf } from "./format/settings.js";
-import type { Change } from "./format/types.js";
-import type { Signer } from "./format/write.js";
+import { type Change, Write } from "./format/types.js";
+import { type Signer, split } from "./format/write.js";
 import { type Outcome, ReadError, WriteError, type Written } from "./outcome.js";
 
 /** A write that expects this number is told that it is the last if its namespace is no catalog. */
@@ -22,10 +24,38 @@ const ASKS_FOR_CATALOG = 2 ** 54;
 /** How many data entries are searched for a listing, so that a ban does not read the whole of a long log. */
 const SEARCHED_FOR_A_LISTING = 1000;
 
+/** How many calls that had no final outcome a client can still sweep for. */
+const OWED_SWEEPS = 1024;
+
 /** Whether a change would need a sweep if its namespace were a catalog. A key that leaves needs none. */
 export function mayNeedSweep(change: Change, me: string): boolean {
   if (change.kind === "withdraw") return change.keys.some((key) => key !== me);
   return change.kind === "revoke" || settingsOf(change).recovery !== undefined;
+}
+
+/** The keys of the calls that had no final outcome, so that a `submit` of their bytes can still sweep. */
+export class OwedSweeps {
+  private readonly keys = new Map<string, Signer>();
+
+  note(written: Written, key: Signer): Written {
+    const name = written.write && bytesToHex(written.write);
+    if (name) this.keys.delete(name);
+    if (name && ["unknown", "not_yet"].includes(written.outcome)) this.keys.set(name, key);
+    if (this.keys.size > OWED_SWEEPS) this.keys.delete(this.keys.keys().next().value!);
+    return written;
+  }
+
+  /** The change in these bytes, if it may need a sweep and there is a key for that. */
+  of(bytes: Uint8Array, own: Signer | undefined): { ns: string; change: Change; key: Signer } | undefined {
+    const { ns, action, signers } = decode(Write, split(bytes).at(-1)!);
+    if (action.kind !== "change") return undefined;
+    const isOwn =
+      signers.kind === "key"
+        ? signers.key === own?.public
+        : signers.shares.some(({ key }) => key === own?.public);
+    const key = this.keys.get(bytesToHex(bytes)) ?? (isOwn ? own : undefined);
+    return key && mayNeedSweep(action.change, key.public) ? { ns, change: action.change, key } : undefined;
+  }
 }
 
 /** Whether a change that has just been saved in the catalog is one that its namespaces copy. */

@@ -1,7 +1,7 @@
 /** The calls that an application makes. All share one connection, which moves between nodes as needed. */
 
 import { Catalog, type Source } from "./app-catalog.js";
-import { mayNeedSweep, sweepAfter } from "./app-marks.js";
+import { mayNeedSweep, OwedSweeps, sweepAfter } from "./app-marks.js";
 import { AppReader, type Rules } from "./app-reader.js";
 import { Looks } from "./app-starts.js";
 import { App } from "./app.js";
@@ -149,6 +149,7 @@ export class Client {
   recovered: Recovered[] = [];
   private readonly session: Session;
   private readonly calls = new CallOrder();
+  private readonly owedSweeps = new OwedSweeps();
   private readonly recent = new Recent();
 
   private constructor(
@@ -273,18 +274,35 @@ export class Client {
 
   /** Only the first step takes `expectSeq`. */
   private async resumeFrom(ns: string, open: boolean, options: WriteOptions): Promise<Written | undefined> {
-    const policy = await this.wholePolicy(ns, { ...options, key: [this.signer(options)].flat()[0] });
-    const readLost = () => lostWrites(this, this.session.link.directory, policy, this.timeout(options));
-    const steps = await resumption(this.id(ns), policy, open, readLost);
+    const [era, steps] = await this.stepsToResume(this.id(ns), open, options);
     for (const [at, step] of steps.entries()) {
       const expectSeq = at === 0 ? options.expectSeq : undefined;
-      const written = await this.changeAlone(ns, step, { ...options, expectSeq, era: policy.era });
+      const written = await this.changeAlone(ns, step, { ...options, expectSeq, era });
       if (at === steps.length - 1 && step.kind === "resume" && step.open === open) return written;
       // Its bytes would pass for those of the whole.
       if (written.outcome !== "saved") return { ...written, write: undefined };
     }
     // Something was undecided, and the entries that a recovery had withheld may have decided it.
     return steps.length > 0 ? this.resumeFrom(ns, open, { ...options, expectSeq: undefined }) : undefined;
+  }
+
+  private async stepsToResume(ns: string, open: boolean, options: WriteOptions): Promise<[number, Change[]]> {
+    const as = { key: [this.signer(options)].flat()[0], timeoutMs: options.timeoutMs };
+    let policy;
+    try {
+      policy = await this.wholePolicy(ns, { ...options, ...as });
+    } catch (error) {
+      if (!(error instanceof ReadError && error.code === "frozen")) throw error;
+      // Only the withheld entries may name this key as an owner.
+      await this.size(ns, { timeoutMs: options.timeoutMs });
+      const era = this.knownEra(ns);
+      const change = { kind: "resume", era, open: false } as const;
+      const answer = await this.question(ns, { kind: "change", change }, as, Number.MAX_SAFE_INTEGER);
+      if (!namingWhatWasKept(answer)) throw error;
+      return [era, [change]];
+    }
+    const readLost = () => lostWrites(this, this.session.link.directory, policy, this.timeout(options));
+    return [policy.era, await resumption(ns, policy, open, readLost)];
   }
 
   /** Writes one entry. Here and below, `ns` is an ID or a name. */
@@ -352,12 +370,17 @@ export class Client {
     return writes.draft(ns, { ...draft, isFleeting: true }, timeoutMs);
   }
 
-  /** Sends an outcome's `write` again, as the same bytes. It gets its first number if it had one. */
+  /**
+   * Sends an outcome's `write` again, as the same bytes. It gets its first number if it had one. A change in an app's
+   * catalog is followed by the app's `sync`, if this client made that outcome or its own key signed the change.
+   */
   submit(write: Uint8Array, options: { timeoutMs?: number } = {}): Promise<Written> {
     only(options, "timeoutMs");
     const { writes, parts } = this.session;
     const sender = split(write).length > 1 ? parts : writes;
-    return submitOwn(write, (bytes) => sender.submit(bytes, this.timeout(options)));
+    const sending = submitOwn(write, (bytes) => sender.submit(bytes, this.timeout(options)));
+    const owed = this.owedSweeps.of(write, this.options.key);
+    return owed ? this.swept(owed.ns, sending, owed.change, { ...options, key: owed.key }) : sending;
   }
 
   /**
@@ -419,7 +442,7 @@ export class Client {
     const change = structuredClone(asked);
     const call = writing.then((written) => sweepAfter(this, this.id(ns), change, as, written));
     this.holdFor(this.id(ns), call);
-    return call;
+    return call.then((written) => this.owedSweeps.note(written, as.key));
   }
 
   /** @internal Has the saved changes of `ns` stay in the outbox until this sweep has an outcome. */

@@ -238,6 +238,25 @@ test("a key that a fall has spared is not banned after a handover or a withdrawa
   for (const key of [desk, heir, bidder]) saved(await bus.write(lot, "bid", { key }));
 });
 
+test("a catalog's ban that is retried by its bytes reaches the lots", async (t) => {
+  const [bus, other, cheats] = [await client(t), await client(t), await keys(2)];
+  const [key] = await keys(1);
+  const catalog = await bus.create(t.name);
+  const lot = await bus.app(catalog).create(`${t.name}/lot`);
+  for (const signed of [catalog, lot]) saved(await bus.grant(signed, key!.public, { role: "admin" }));
+  // One client has made the outcome with another key, and one has only the key that signed it.
+  for (const [at, retrier] of [bus, other].entries()) {
+    const cheat = cheats[at]!;
+    saved(await bus.grant(lot, cheat.public));
+    const expectSeq = saved(await bus.write(catalog, "a note")) + 2;
+    const ban: Change = { kind: "revoke", keys: [cheat.public], grants: { kind: "stand" } };
+    const early = await bus.change(catalog, ban, { expectSeq, key: at === 0 ? key! : owner });
+    saved(await bus.write(catalog, "another"));
+    assert.equal(saved(await retrier.submit(early.write!)), expectSeq);
+    assert.notEqual((await bus.write(lot, "bid", { key: cheat })).outcome, "saved");
+  }
+});
+
 test("a ban that joint owners sign reaches the lots of their unmarked catalog", async (t) => {
   const [bus, [partner, cheat]] = [await client(t), await keys(2)];
   const catalog = await bus.create(t.name);

@@ -101,6 +101,9 @@ impl Thaw {
     pub fn of(withheld: &Withheld, write: &Hashed, log: &Log) -> Option<Self> {
         let is_entitled = || match write.body.action.changes() {
             [Change::Recover(owners)] if withheld.heirs.is_some() => owners.are_signers(&write.signers),
+            _ if withheld.successors.as_ref().is_some_and(|owners| owners.are_signers(&write.signers)) => {
+                true
+            }
             _ => log.policy().is_some_and(|policy| policy.entitles(write)),
         };
         if !(releases(withheld, write, log) && is_entitled()) {
@@ -123,7 +126,7 @@ impl Thaw {
 
     /// The most of its writes that the namespace accepts, that leave no field [astray](Replay), and after which it
     /// accepts `thaw` at `now`. So the former owners' resumption stops short of a change of owners. None if `thaw`
-    /// cannot land at all.
+    /// cannot land at all, or is such a resumption and would cost the tail a later write. The new owners' would not.
     pub fn before(&self, thaw: &Hashed, tip: &Tip, now: Time) -> Option<Vec<(Time, &Hashed)>> {
         let (mut log, mut ids) = (tip.log.clone(), BTreeMap::<IdKey, Seen>::new());
         let known = |ids: &BTreeMap<IdKey, Seen>, write: &Hashed| {
@@ -135,6 +138,7 @@ impl Thaw {
             replay.may_end() && log.judge(thaw, now, known(ids, thaw)) == Decision::Accept
         };
         let (mut taken, mut most, mut last, mut has_gap) = (Vec::new(), None, tip.applied_time, false);
+        let mut of_tail = 0;
         let awaited = BTreeSet::from_iter(self.writes().filter_map(|write| write.after));
         let writes = self.writes().map(|write| &write.write);
         let mut replay = Replay::new(&self.last_words, tip.log.policy()?, takes_over(thaw), writes);
@@ -163,9 +167,15 @@ impl Thaw {
             ids.extend(write.rows_at(log.append(write, time, |_, _| ())));
             replay.take(&step);
             taken.push((time, write));
-            last = time;
+            (last, of_tail) = (time, of_tail + usize::from(is_tail));
         }
-        taken.truncate(if lands(&log, &ids, &replay) { taken.len() } else { most? });
-        Some(taken)
+        let count = if lands(&log, &ids, &replay) { taken.len() } else { most? };
+        let is_left_to_successors = count + 1 < of_tail
+            && !takes_over(thaw)
+            && replay.may_end()
+            && log.policy().is_some_and(|policy| !policy.entitles(thaw))
+            && rule("core.successors_resume_after_a_tail");
+        taken.truncate(count);
+        (!is_left_to_successors).then_some(taken)
     }
 }

@@ -7,7 +7,8 @@ use crate::backup::{Claim, Note};
 use crate::plan::revocations::Lost;
 use crate::withheld::Withheld;
 use keelway_format::{
-    Action, Change, Directory, Entry, Era, Hash, Hashed, NsId, Prefix, Run, Seq, Time, Write, check_writes,
+    Action, Change, Directory, Entry, Era, Hash, Hashed, NsId, Owners, Prefix, Run, Seq, Time, Write,
+    check_writes,
 };
 use keelway_log::{Decision, Known, Log};
 use keelway_marks::rule;
@@ -138,6 +139,7 @@ impl Tails {
                 earlier.iter().fold(lost.last_words.clone(), |words, one| one.last_words.and(words));
             withheld.tail = if rule("recover.tails_are_withheld") { tail } else { Vec::new() };
             withheld.shorten();
+            withheld.successors = successors(&withheld.tail);
         }
         withheld
     }
@@ -191,6 +193,15 @@ fn sound(run: &Run, ns: NsId) -> Vec<Write> {
     };
     let checked = check_writes(writes.iter());
     writes.into_iter().zip(checked).take_while(is_sound).map(|(write, _)| write.write).collect()
+}
+
+fn successors(tail: &[Run]) -> Option<Owners> {
+    let writes = tail.iter().flat_map(|run| run.writes().unwrap_or_default());
+    let named = writes.filter_map(|write| match write.body.action.changes() {
+        [Change::SetOwners(owners) | Change::Recover(owners)] => Some(owners.clone()),
+        _ => None,
+    });
+    named.last()
 }
 
 /// The commitments under which a takeover counts after these changes, if they replace the log's own.

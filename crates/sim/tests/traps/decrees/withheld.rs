@@ -4,6 +4,7 @@ use super::losses::recovered_after_a_power_cut;
 use super::*;
 use keelway_format::{Action, Change, NotYet, Owners, SecretKey, Seq};
 use keelway_protocol::{Draft, Outcome};
+use keelway_roster::{Record, Standing};
 
 const ALL: [&str; 4] = ["first", "second", "third", "last"];
 
@@ -188,22 +189,61 @@ fn a_recovery_keeps_a_write_that_no_survivor_holds() {
     });
 }
 
+/// Saves these writes at once, and recovers from a member that has them in its tail.
+fn recover_just_after(stage: &mut Stage, drafts: Vec<Draft>) -> Verdict {
+    let user = stage.via(A);
+    for sent in Vec::from_iter(drafts.into_iter().map(|draft| stage.send(user, draft, ms(5_000)))) {
+        expect(matches!(stage.await_outcome(sent)?, Outcome::Saved(_)), "all are saved")?;
+    }
+    stage.run_for(ms(2))?;
+    [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+    stage.start(B);
+    stage.run_for(ms(3_000))?;
+    stage.recover().map(drop)
+}
+
 #[test]
-#[ignore = "open: tail-ends-at-change-of-owners"]
 fn a_recovery_keeps_a_last_write_that_follows_a_change_of_owners() {
-    holds(|| {
+    const HELD: &str = "the former owner is held back";
+    needs("core.successors_resume_after_a_tail", HELD, || {
         let mut stage = staged(two_committees(7), right())?;
-        let (user, app, heir) = (stage.via(A), stage.app.clone(), stage.new_key());
+        let (app, heir) = (stage.app.clone(), stage.new_key());
         let rotation = Action::change(Change::SetOwners(Owners::one(heir.public())));
-        let drafts = [Draft::new(app.ns, &app.owner, rotation), Draft::data(app.ns, &stage.bidder, "second")];
-        for sent in drafts.map(|draft| stage.send(user, draft, ms(5_000))) {
-            expect(matches!(stage.await_outcome(sent)?, Outcome::Saved(_)), "both are saved")?;
-        }
-        stage.run_for(ms(2))?;
-        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
-        stage.start(B);
-        stage.run_for(ms(3_000))?;
-        stage.recover()?;
+        let drafts =
+            vec![Draft::new(app.ns, &app.owner, rotation), Draft::data(app.ns, &stage.bidder, "second")];
+        recover_just_after(&mut stage, drafts)?;
+        stage.judge_afresh();
+        let (user, resume) = (stage.via(G), Action::change(Change::Resume { era: 1, open: true }));
+        let told = stage.send_thaw(user, Draft::new(app.ns, &app.owner, resume))?;
+        expect(told == Outcome::NotYet(NotYet::NotEntitled), HELD)?;
+        stage.app.owner = heir;
         stage.end_in(1, G, &ALL[..2])
+    });
+}
+
+#[test]
+#[ignore = "open: tail-is-cut-short"]
+fn a_recovery_keeps_the_rosters_last_write() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), left())?;
+        let (roster, record) = (stage.roster.clone(), Record::Standing(stage.key_of(G), Standing::Spare));
+        let draft = Draft::new(roster.ns, &stage.operator_keys[G], record.action());
+        stage.tell("B hears nothing once it has stored the record");
+        stage.kill(C);
+        stage.slow_down(B, A, ms(50));
+        let user = stage.via(A);
+        let sent = stage.send(user, draft, ms(5_000));
+        stage.run_for(ms(40))?;
+        stage.cut_one_way(keelway_sim::Party::Node(A), keelway_sim::Party::Node(B));
+        expect(matches!(stage.await_outcome(sent)?, Outcome::Saved(_)), "it is saved")?;
+        stage.lose(&[A])?;
+        stage.mend();
+        stage.recover()?;
+        let user = stage.via(D);
+        let id = stage.call(user, Command::Read(Read::new(roster.ns).from(1)));
+        stage.demand("the roster is read", |world| world.reading(id).end.is_some())?;
+        let is_kept =
+            stage.reading(id).entries.iter().any(|entry| entry.write.body.action == record.action());
+        expect(is_kept, "the roster has the record")
     });
 }
