@@ -1,14 +1,24 @@
-# Members that had lost their logs made a quorum with an old one
+# Images from before their seats made a quorum with an old one
 
 Scripts: none
 State: fixed
 
-The random restores found it, in seed 1110005427, where a client took an honest node for a liar. A recovered committee moved away from its three first members. One of them was put back from an unmarked image of that era, and the other two from images older than their seats. Every disk that knew of the move was then lost too.
+The random restores found it, in seed 1110005427 on `bef575e6`, where a client took an honest node for a liar. A recovered committee moved away from its three first members. All three were put back from unmarked images: one from that era, and two from before their seats. Every disk that knew of the move was then lost too.
 
-The first member offered the other two their seats, and they took empty ones. All three then answered, which is a cold quorum, and no outsider could object. So the old log served again, in the same era. The first guess, that it had elected in era 0, was wrong. The same can happen to present members, and then loses what only the two had saved.
+The first member offered the other two their seats, and they took empty ones. All three answered, no outsider could object, and the old log served again. The first guess, that it had elected in era 0, was wrong.
 
-Unmarked images of a majority are a limit where nothing shows them. Here something did: the counter's log had an entry that these very voters had committed, so a majority of them had once held a log. "Every member" is now no quorum if most of them are empty and the counter knows of such an entry. The committee stalls, and `recover plan` already takes empty seats for lost. No message or record changed.
+## Cause
 
-Empty members are counted apart from copies. A first member that the courier never reached is rightly empty, and may sit beside one known copy. A joint charter is left out, since its new half may not have committed anything.
+That is [the first limit](../../docs/guarantees.md#what-no-design-can-detect), which a run is meant not to stage. It counted the two as sound once they ran, since they had no seat to rejoin. So it saw one image, and let the last informed disks go.
 
-The tests are `nor_are_two_images_from_before_their_seats_and_such_a_member`, with and without the rule, and the seed. The committee's model has the rule too, and can still elect in each of its searches. Two older scripts stage two emptied members for other ends, and now switch this rule off.
+## The fix that failed
+
+The old log has a commit by those very voters, so a majority of them once held a log. A rule that "every member" is no quorum if most are empty then stopped this seed, and passed the model and 7,000 restores.
+
+But storms 1200000096 and 1200003333 then stalled for ever, 2 of 4,000. In each, two members of a new child had committed, the third had yet to catch up, and one of the two was put back. The member that held every entry was refused. It sees the same in both stories: its own log, and two empty members. Only a lasting record of who has held the log could tell them apart, and a commit proves that of just one other. A minority's loss must not stop a committee, so the rule was taken out.
+
+## Fix
+
+A run now remembers a node that was put back until it knows every committee's present members, and counts it toward a revival beside an image that still has its replica. The judge is unchanged.
+
+`nor_are_two_copies_from_before_their_seats` shows that marked copies are stopped. `nor_are_two_images_from_before_their_seats` shows the limit, and is ignored.

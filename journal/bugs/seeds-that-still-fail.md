@@ -87,4 +87,4 @@ On `fd3f2a98`, storm 1100018967 stalls. One member of three had been restored fr
 The plan should not let a storm take a majority's data. `a_storm_takes_only_a_minoritys_data` keeps the seed, and is ignored.
 
 Storms 1100000000..1100060000 ran on `fd3f2a98`, and only that one failed. Of restores 1110000000..1110007500, seed 1110005427 fails: a client takes an honest node for a liar, since "it showed 6 entries where there are 7".
-[It is fixed](emptied-majority-makes-quorum.md). The host was too busy for 100,000 of either.
+[It had staged a limit](emptied-majority-makes-quorum.md). The host was too busy for 100,000 of either.

@@ -43,7 +43,7 @@ impl<M: Member> Raft<M> {
         let is_cleared = self.clearance.iter().flat_map(|one| &one.granted).any(names)
             || !rule("raft.cold_quorums_need_a_clearance");
         match self.trust(member, standing) {
-            Trust::Gated { .. } if !is_cleared => Trust::Uncleared,
+            Trust::Copy | Trust::Gated if !is_cleared => Trust::Uncleared,
             trust => trust,
         }
     }

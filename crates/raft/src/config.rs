@@ -1,7 +1,7 @@
 //! Who is in a committee, and what makes a quorum of them.
 //!
 //! A quorum is a majority of ungated voters, or else every voter, in each half when joint. Every voter is not enough
-//! if a majority of them are copies or have lost their logs, or if a gated one lacks a clearance.
+//! if a majority of them are copies, or if a gated one lacks a clearance.
 //! Elections and commits share that one definition.
 
 use std::fmt::Debug;
@@ -22,16 +22,9 @@ impl<M: Copy + Ord + Debug> Member for M {}
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Trust {
     Uncleared,
-    Gated {
-        is_copy: bool,
-        /// It holds no log, though a majority of its charter once did.
-        is_empty: bool,
-    },
+    Copy,
+    Gated,
     Ungated,
-}
-
-impl Trust {
-    pub const GATED: Self = Self::Gated { is_copy: false, is_empty: false };
 }
 
 /// A committee's members. It is in force from the moment that it is appended.
@@ -103,12 +96,12 @@ impl<M: Member> Config<M> {
     pub fn quorum_index(&self, answer: impl Fn(M) -> (Index, bool)) -> Index {
         self.trusted_index(|voter| {
             let (index, ungated) = answer(voter);
-            (index, if ungated { Trust::Ungated } else { Trust::GATED })
+            (index, if ungated { Trust::Ungated } else { Trust::Gated })
         })
     }
 
     pub(crate) fn is_trusted_quorum(&self, agrees: impl Fn(M) -> Option<Trust>) -> bool {
-        self.trusted_index(|voter| agrees(voter).map_or((0, Trust::GATED), |trust| (1, trust))) > 0
+        self.trusted_index(|voter| agrees(voter).map_or((0, Trust::Gated), |trust| (1, trust))) > 0
     }
 
     pub(crate) fn trusted_index(&self, answer: impl Fn(M) -> (Index, Trust)) -> Index {
@@ -133,14 +126,12 @@ fn half_index<M: Member>(half: &[M], answer: &impl Fn(M) -> (Index, Trust)) -> I
     let mut answers: Vec<(Index, Trust)> = half.iter().map(|voter| answer(*voter)).collect();
     answers.sort_unstable_by(|a, b| b.cmp(a));
     let by_majority = answers.iter().filter(|(_, trust)| *trust == Trust::Ungated).nth(half.len() / 2);
-    let copies = answers.iter().filter(|(_, trust)| matches!(trust, Trust::Gated { is_copy: true, .. }));
-    let empty = answers.iter().filter(|(_, trust)| matches!(trust, Trust::Gated { is_empty: true, .. }));
-    let has_forgotten = copies.count().max(empty.count()) > half.len() / 2;
+    let copies = answers.iter().filter(|(_, trust)| *trust == Trust::Copy).count();
     let are_cleared = answers.iter().all(|(_, trust)| *trust != Trust::Uncleared);
     let excused = usize::from(!rule("raft.lost_members_count"));
     let by_everyone = answers
         .iter()
         .nth_back(excused)
-        .filter(|_| are_cleared && !has_forgotten && rule("raft.every_member_is_a_quorum"));
+        .filter(|_| are_cleared && copies <= half.len() / 2 && rule("raft.every_member_is_a_quorum"));
     by_majority.max(by_everyone).map_or(0, |(index, _)| *index)
 }

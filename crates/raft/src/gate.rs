@@ -7,7 +7,7 @@
 //! Gated members are still a quorum if they are every member, as after a power cut. That holds only while each
 //! majority has one member that has forgotten nothing. Otherwise the configuration itself may be an old one, whose
 //! committee has gone on elsewhere. So members say when their data is a copy, and the
-//! others need a [clearance](crate::clearance). A majority with no log has forgotten too, if its charter has committed anything.
+//! others need a [clearance](crate::clearance).
 
 use std::time::Duration;
 
@@ -151,21 +151,11 @@ impl<M: Member> Raft<M> {
     }
 
     pub(crate) fn trust(&self, member: M, standing: Standing) -> Trust {
-        if self.believes(member, standing) {
-            return Trust::Ungated;
+        match standing {
+            _ if self.believes(member, standing) => Trust::Ungated,
+            Standing { is_copy: true, .. } if rule("raft.copies_make_no_quorum") => Trust::Copy,
+            _ => Trust::Gated,
         }
-        Trust::Gated {
-            is_copy: standing.is_copy && rule("raft.copies_make_no_quorum"),
-            is_empty: standing.gate == Gate::Empty
-                && self.voters_have_committed()
-                && rule("raft.emptied_majorities_make_no_quorum"),
-        }
-    }
-
-    /// Whether the present voters have committed an entry, so that a majority of them must hold a log. Entry 1 is the birth.
-    fn voters_have_committed(&self) -> bool {
-        let config = self.config();
-        self.commit > 1 && !config.is_joint() && self.config_at(self.commit).generation == config.generation
     }
 
     /// Whether an answer of `member` counts as ungated.

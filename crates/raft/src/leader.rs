@@ -129,7 +129,7 @@ impl<M: Member> Raft<M> {
 
     /// The same, with what its word is worth by `trust`.
     fn weighed_answer(&self, voter: M, trust: fn(&Self, M, Standing) -> Trust) -> (Index, Trust) {
-        self.latest_answer(voter).map_or((0, Trust::GATED), |(held, said)| (held, trust(self, voter, said)))
+        self.latest_answer(voter).map_or((0, Trust::Gated), |(held, said)| (held, trust(self, voter, said)))
     }
 
     /// Wants a clearance if only the lack of one keeps more from being committed.

@@ -1,7 +1,7 @@
 //! Elections, replication and commits. Each step returns `None` if it cannot happen.
 
 use super::replica::{
-    Answer, Config, Entry, Gate, Index, Kind, MAX_MEMBERS, Member, Members, Replica, Role, Standing, Term,
+    Answer, Entry, Index, Kind, MAX_MEMBERS, Member, Members, Replica, Role, Standing, Term,
 };
 use super::state::{Broken, Committee, OldCopy, State};
 use super::{Bounds, Rule};
@@ -93,15 +93,10 @@ impl Bounds {
         let Some((counter, config)) = counter.and_then(|it| Some((it, it.config(self)?))) else {
             return false;
         };
-        let is_settled = |at: Config| (at.voters, at.outgoing) == (config.voters, Members::NONE);
-        let have_committed = counter.commit > 0
-            && is_settled(config)
-            && counter.config_at(self, counter.commit).is_some_and(is_settled);
         config.has_quorum(self, |voter| {
             answer(voter).map(|said| Standing {
                 is_ungated: counter.believes(self, voter, said),
                 is_copy: said.is_copy,
-                is_emptied: said.gate == Gate::Empty && have_committed,
                 is_cleared: is_cleared(voter, said),
             })
         })

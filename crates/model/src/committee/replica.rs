@@ -77,8 +77,6 @@ pub struct Config {
 pub struct Standing {
     pub is_ungated: bool,
     pub is_copy: bool,
-    /// It has no log, though the counter knows that these voters have committed an entry.
-    pub is_emptied: bool,
     pub is_cleared: bool,
 }
 
@@ -94,9 +92,7 @@ impl Config {
             let answers: ArrayVec<[Standing; MAX_MEMBERS]> = half.iter().filter_map(&answer).collect();
             let ungated = answers.iter().filter(|one| one.is_ungated || !bounds.has(Rule::Gate)).count();
             let copies = answers.iter().filter(|one| one.is_copy && !one.is_ungated).count();
-            let emptied = answers.iter().filter(|one| one.is_emptied && !one.is_ungated).count();
             let is_founded = (copies <= size / 2 || !bounds.has(Rule::CopiesMakeNoQuorum))
-                && emptied <= size / 2
                 && answers.iter().all(|one| one.is_ungated || one.is_cleared);
             let excused = usize::from(!bounds.has(Rule::LostMembersCount));
             ungated > size / 2

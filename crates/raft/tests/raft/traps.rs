@@ -371,9 +371,7 @@ fn trap_29_removed_members_must_not_be_created_again() {
         try_to_write_then_heal(world)
     };
     assert_eq!(script(false), Ok(()));
-    // A counter that knows of a commit sees through two empty members by itself.
-    let unseen = keelway_marks::without_rule("raft.emptied_majorities_make_no_quorum", || script(true));
-    assert!(unseen.is_err_and(|why| why.contains(LED_TWICE)));
+    assert!(script(true).is_err_and(|why| why.contains(LED_TWICE)));
 }
 
 #[test]

@@ -185,7 +185,7 @@ impl Run {
         self.world.run_for(span)?;
         self.take_new_keys();
         self.seats.look(&self.world, &self.ledger.begun);
-        self.outage.damaged.retain(|node, _| !self.seats.has_taken_back(&self.world, *node));
+        self.see_nodes_taken_back();
         self.ledger.collect(&mut self.world, &self.seats)?;
         self.followers.iter_mut().try_for_each(|one| one.collect(&mut self.world, &mut self.ledger))
     }

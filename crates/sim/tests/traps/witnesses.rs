@@ -9,7 +9,7 @@ use keelway_sim::{Failure, Party, Plan, ms};
 
 #[test]
 fn a_new_voter_does_not_wait_for_witnesses_that_have_left() {
-    let script = || {
+    needs_after_forgetting("core.witnesses_are_certified", STUCK, || {
         let mut stage = Stage::new()?;
         let backups = [D, E].map(|node| (node, stage.hosts[node].memory.backup()));
         stage.move_to(root(), &[A, D, E])?;
@@ -23,10 +23,6 @@ fn a_new_voter_does_not_wait_for_witnesses_that_have_left() {
         }
         stage.bid(A, "on the new members")?;
         stage.end()
-    };
-    // Two such images would stop the committee before any catch-up began.
-    keelway_marks::without_rule("raft.emptied_majorities_make_no_quorum", || {
-        needs_after_forgetting("core.witnesses_are_certified", STUCK, script)
     });
 }
 
