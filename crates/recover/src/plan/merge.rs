@@ -23,8 +23,8 @@ use crate::seed::Piece;
 use crate::seed_file::{Coverage, SeedWriter, Sources};
 use cut::Cut;
 use keelway_format::{
-    Change, Decree, Directory, Entry, Era, Hash, LostRevocation, NsId, Prefix, PrefixMap, PublicKey, Run,
-    Seq, Ticket, Time, Write, encode,
+    Change, Decree, Directory, Entry, Era, Hash, LostRevocation, NsId, Prefix, PrefixMap, Run, Seq, Ticket,
+    Time, Write, encode,
 };
 use keelway_marks::{mark, rule};
 use splice::Offer;
@@ -135,16 +135,9 @@ impl<R: Read + Seek> Backups<R> {
         self.readers.iter().map(|reader| reader.origin).collect()
     }
 
-    /// The namespace and the length of each run that a backup's node did not know to be committed, for each backup.
-    pub fn unsettled(&self) -> Vec<(PublicKey, Vec<(NsId, u64)>)> {
-        let run = |note: &Note| match note {
-            Note::Unsettled(one) => Some((one.ns, one.run.count.into())),
-            _ => None,
-        };
-        self.readers
-            .iter()
-            .map(|reader| (reader.origin.node, reader.notes.iter().filter_map(run).collect()))
-            .collect()
+    /// What each backup shows of the entries that its node did not know to be committed.
+    pub fn unsettled(&self) -> Vec<super::unheard::Noted> {
+        self.readers.iter().map(|reader| super::unheard::Noted::of(reader.origin, &reader.notes)).collect()
     }
 
     pub fn notes(&self) -> impl Iterator<Item = &Note> {

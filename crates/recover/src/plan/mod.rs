@@ -13,6 +13,7 @@ mod merge;
 mod revocations;
 pub(crate) mod roster;
 mod succession;
+mod unheard;
 
 pub use earlier::Earlier;
 pub use file::{Plan, is_plan};
@@ -28,7 +29,7 @@ use crate::seed_file::Sources;
 use earlier::Proofs;
 use inquest::Inquest;
 use keelway_format::{
-    Action, Author, Decree, Directory, Era, FirstPolicy, Hash, NsId, Prefix, PublicKey, SecretKey, limits,
+    Action, Author, Decree, Directory, Era, FirstPolicy, Hash, Prefix, PublicKey, SecretKey, limits,
 };
 use keelway_marks::rule;
 use keelway_roster::version;
@@ -256,7 +257,7 @@ pub fn plan(
         return Err(Error::TooLarge(bytes));
     }
 
-    let (origins, tails) = (backups.origins(), backups.unsettled());
+    let (origins, tails, now) = (backups.origins(), backups.unsettled(), options.now);
     // A roster that no backup holds has not folded its founding in.
     let withholds = roster.fold.version().max(version::founded_at(&options.founding)) >= version::V0_7;
     let (taken, sources) =
@@ -271,7 +272,8 @@ pub fn plan(
         .filter(|(_, seat)| seat.unsettled_entries > 0 && decree.replaces(&seat.committee))
         .map(|(node, seat)| Unsettled { node, committee: seat.committee, entries: seat.unsettled_entries })
         .collect();
-    let lacking = unsettled.iter().filter(|one| withholds && !one.is_in(&tails, &directory));
+    let lacking =
+        unsettled.iter().filter(|one| withholds && !unheard::is_noted(one, &tails, &directory, now));
     let lacking = BTreeSet::from_iter(lacking.map(|one| one.node));
     let lacking = held.iter().filter(|one| lacking.contains(&one.node.key) && one.digest != Hash::default());
     let lacking = named(BTreeMap::from_iter(lacking.map(|one| (one.node.key, one.node))).into_values());
@@ -336,21 +338,6 @@ fn given_up(
         directory.latest(committee).is_some_and(|latest| !led.contains(&(*committee, latest.era())))
     };
     inquest.harmed(directory).into_iter().chain(replace.iter().copied()).filter(has_no_leader).collect()
-}
-
-impl Unsettled {
-    /// Whether a backup may have these entries: its node's own has some, or another has as many. A backup leaves out
-    /// those of a child that a decree has taken, so none is asked for then.
-    fn is_in(&self, tails: &[(PublicKey, Vec<(NsId, u64)>)], directory: &Directory) -> bool {
-        let era = directory.era_at(&self.committee);
-        let later = directory.decrees().filter(|known| known.decree.era > era);
-        later.flat_map(|known| &known.decree.committees).any(|new| self.committee.is_above(&new.committee))
-            || tails.iter().any(|(node, runs)| {
-                let under = runs.iter().filter(|(ns, _)| self.committee.covers(*ns));
-                under.map(|(_, count)| count).sum::<u64>()
-                    >= if *node == self.node { 1 } else { self.entries }
-            })
-    }
 }
 
 /// The nodes that hold something other than any backup does.

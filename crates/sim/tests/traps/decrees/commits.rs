@@ -46,7 +46,8 @@ fn an_earlier_backup_that_lacks_only_that_write_will_not_do() {
     const ASKS: &str = "the plan asks for the survivor's backup";
     needs("recover.plans_hear_of_every_tail", ASKS, || {
         let mut stage = staged(two_committees(7), right())?;
-        let backups = stage.backups(&[A, D])?;
+        let backups = stage.backups(&[B, D])?;
+        stage.run_for(ms(660_000))?;
         stage.bid(A, "last")?;
         stage.run_for(ms(25))?;
         [A, B, C].into_iter().for_each(|node| stage.cut_power_harshly(node));
