@@ -99,10 +99,6 @@ pub fn cost(signatures: usize, hashed_bytes: usize) -> usize {
     signatures + hashed_bytes / BYTES_PER_SIGNATURE
 }
 
-fn load(disk: &Disk, network: NsId, lookups: &[Lookup]) -> Result<Outcome, StoreError> {
-    lookups.iter().map(|one| one.run(disk, network)).collect::<Result<_, _>>().map(Outcome::Loaded)
-}
-
 impl Work {
     pub fn lane(&self) -> Lane {
         match self {
@@ -136,8 +132,8 @@ impl Work {
     pub fn run_if_small(&self, disk: &Disk) -> Option<Outcome> {
         const FEW_LOOKUPS: usize = 4;
         let Self::Load { network, lookups } = self else { return None };
-        let is_small = lookups.len() <= FEW_LOOKUPS && lookups.iter().all(|one| one.is_small(disk));
-        is_small.then(|| load(disk, *network, lookups).ok()).flatten()
+        let few = Some(lookups).filter(|lookups| lookups.len() <= FEW_LOOKUPS)?;
+        few.iter().map(|one| one.run_if_small(disk, *network)).collect::<Option<_>>().map(Outcome::Loaded)
     }
 
     pub fn run(self, disk: &Disk) -> Result<Outcome, StoreError> {
@@ -161,7 +157,9 @@ impl Work {
             }
             Self::Tend => disk.index.tend().map(|()| Outcome::Tended(disk.index.needs_tending()))?,
             Self::CheckBatches(parts) => Outcome::CheckedBatches(checks::run(parts)),
-            Self::Load { network, lookups } => load(disk, network, &lookups)?,
+            Self::Load { network, lookups } => {
+                Outcome::Loaded(lookups.iter().map(|one| one.run(disk, network)).collect::<Result<_, _>>()?)
+            }
             Self::Chore(chore) => Outcome::Finished(chore.run(disk)?),
             Self::Read(reading) => Outcome::Served(Box::new(reading.run(disk)?)),
             Self::Uncovered { committee, token, from, until } => {

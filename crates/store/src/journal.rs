@@ -5,6 +5,7 @@ use crate::segment::{Frame, Header};
 use crate::{Disk, Pos, Result, SEGMENT_BYTES};
 use bytes::Bytes;
 use keelway_marks::{mark, rule};
+use std::sync::Arc;
 
 /// The longest record.
 pub const RECORD_BYTES: usize = SEGMENT_BYTES as usize / 2;
@@ -18,12 +19,14 @@ pub struct Journal {
     /// Whether the next record begins a new segment, however short this one is.
     is_segment_ended: bool,
     waiting: Vec<Part>,
+    note_name: Arc<str>,
 }
 
 /// Records that are not yet durable.
 #[derive(Debug)]
 pub struct Flush {
     parts: Vec<Part>,
+    note_name: Arc<str>,
 }
 
 /// Records that should outlast the process before their flush comes.
@@ -52,6 +55,7 @@ impl Journal {
             segment_bytes: segment_bytes.min(SEGMENT_BYTES),
             is_segment_ended: false,
             waiting: Vec::new(),
+            note_name: Flushed::name(header.disk).into(),
         }
     }
 
@@ -94,7 +98,8 @@ impl Journal {
     /// What has been appended since the last call. Flushes must run one at a time, in order, and
     /// none may run after one has failed.
     pub fn take(&mut self) -> Option<Flush> {
-        (!self.waiting.is_empty()).then(|| Flush { parts: std::mem::take(&mut self.waiting) })
+        (!self.waiting.is_empty())
+            .then(|| Flush { parts: std::mem::take(&mut self.waiting), note_name: self.note_name.clone() })
     }
 
     /// The records that [`Journal::take`] would return, unless they begin a segment. Every flush so far must have ended.
@@ -126,11 +131,11 @@ impl Flush {
     pub fn run(self, disk: &Disk) -> Result<Pos> {
         let mut end = Pos::default();
         for part in &self.parts {
-            if let Err(error) = part.run(disk) {
+            if let Err(error) = part.run(disk, &self.note_name) {
                 // Nobody knows what the disk holds now, so the next start must be gated.
                 mark("store.flush_failed");
                 if rule("store.failed_flush_deletes_note") {
-                    disk.files.remove_note(&Flushed::name(part.header.disk))?;
+                    disk.files.remove_note(&self.note_name)?;
                 }
                 return Err(error);
             }
@@ -145,14 +150,15 @@ impl Part {
         (self.to.0 - self.from.0) as usize
     }
 
-    fn run(&self, disk: &Disk) -> Result<()> {
+    fn run(&self, disk: &Disk, note_name: &str) -> Result<()> {
         if self.is_new_segment {
             mark("store.new_segment");
             disk.files.truncate(self.header.previous_end.segment(), self.header.previous_end.offset())?;
             self.header.create(disk)?;
         }
         disk.files.write(self.header.segment, self.from.offset(), &self.encode())?;
-        Flushed { opening: self.header.opening, from: self.from, to: self.to }.write(disk, self.header.disk)
+        let note = Flushed { opening: self.header.opening, from: self.from, to: self.to };
+        disk.files.set_note(note_name, &keelway_format::encode(&note))
     }
 
     fn encode(&self) -> Vec<u8> {

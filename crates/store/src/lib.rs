@@ -59,7 +59,7 @@ pub use ids::find_ids;
 pub use journal::{Flush, Journal, PlainWrite, RECORD_BYTES, read_record};
 pub use leave::kept_leave;
 pub use migration::{migrate, skipped_0_3};
-pub use namespace::{Stored, has_short_policy, last_old_use, list, load, read_policy, size};
+pub use namespace::{Stored, last_old_use, list, load, load_if_short, read_policy, size};
 pub use note::{ClockNote, renounce_start};
 pub use old_uses::{lost_old_uses, read_old_uses, restore_old_uses};
 pub use page::{Slice, TILE_LEVEL, read, read_runs, read_within, run_end, tree_at};

@@ -27,13 +27,24 @@ pub struct Stored {
 
 /// Reads the namespace's summary and policy entries. The horizon that it returns is no earlier than `horizon`.
 pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
+    extent::with_view(disk, |view| Stored::read(disk, view, Summary::read(view, ns)?, horizon))
+}
+
+/// As [`load`], unless that would read more than a few entries.
+pub fn load_if_short(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Option<Stored>> {
     extent::with_view(disk, |view| {
-        let mut summary = Summary::read(view, ns)?;
+        let summary = Some(Summary::read(view, ns)?).filter(|summary| summary.listed_policy().is_some());
+        summary.map(|summary| Stored::read(disk, view, summary, horizon)).transpose()
+    })
+}
+
+impl Stored {
+    fn read(disk: &Disk, view: &dyn View, mut summary: Summary, horizon: Bucket) -> Result<Self> {
         let (policy, _) = policy(disk, view, &summary, 1..=Seq::MAX, usize::MAX)?;
         let horizon = horizon.max(summary.shelved_until);
         summary.ids.retain(|(key, _)| key.bucket >= Some(horizon));
         let time = (summary.trimmed.size() < summary.tree.size()).then_some(summary.time);
-        Ok(Stored {
+        Ok(Self {
             forgotten: Forgotten::read(view, &summary)?,
             tree: summary.tree,
             time,
@@ -42,12 +53,7 @@ pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
             horizon,
             recent: summary.ids,
         })
-    })
-}
-
-/// Whether [`load`] reads only a few entries.
-pub fn has_short_policy(disk: &Disk, ns: NsId) -> Result<bool> {
-    Ok(Summary::read(&*disk.index.view()?, ns)?.listed_policy().is_some())
+    }
 }
 
 /// About a page of the policy entries in `from..=size`, and whether that range has more.

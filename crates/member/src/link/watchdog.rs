@@ -4,17 +4,18 @@
 use crate::Lane;
 use crate::link::strain::Flushes;
 use keelway_marks::rule;
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A lane that is merely overloaded finishes something in far less.
 pub(crate) const HUNG_AFTER: Duration = Duration::from_secs(5);
 /// A job on the index may end a table, begin a file and replace the list of tables, and each of those flushes.
 const FLUSHES_PER_INDEX_JOB: u32 = 8;
+const LANES: [Lane; 4] = [Lane::Journal, Lane::Index, Lane::Read, Lane::Cpu];
 
 #[derive(Default)]
 pub struct Watchdog {
-    lanes: BTreeMap<Lane, Watched>,
+    lanes: [Watched; LANES.len()],
     /// Added to [`HUNG_AFTER`] while the whole node is slow.
     patience: Duration,
     flushes: Flushes,
@@ -23,21 +24,21 @@ pub struct Watchdog {
 
 #[derive(Default)]
 struct Watched {
-    /// How many jobs are out, by the time at which they were issued.
-    out: BTreeMap<Duration, usize>,
+    /// When each job that is out was issued, in order.
+    out: VecDeque<Duration>,
     /// When a job last came back that shows that the others are only waiting for their turn.
     moved_at: Duration,
 }
 
 impl Watchdog {
     pub fn issued(&mut self, lane: Lane, now: Duration) {
-        *self.lanes.entry(lane).or_default().out.entry(now).or_default() += 1;
+        self.lanes[lane as usize].out.push_back(now);
     }
 
     pub fn finished(&mut self, (lane, issued_at): (Lane, Duration), now: Duration) {
-        let watched = self.lanes.entry(lane).or_default();
-        if let Some(out @ 2..) = watched.out.remove(&issued_at) {
-            watched.out.insert(issued_at, out - 1);
+        let watched = &mut self.lanes[lane as usize];
+        if let Some(at) = watched.out.iter().position(|at| *at == issued_at) {
+            watched.out.remove(at);
         }
         // Reads run side by side, and one can hang on a bad sector while the others come back.
         if lane != Lane::Read {
@@ -73,12 +74,12 @@ impl Watchdog {
     }
 
     fn due(&self) -> Option<Duration> {
-        self.lanes.keys().filter_map(|lane| self.due_of(*lane)).min()
+        LANES.into_iter().filter_map(|lane| self.due_of(lane)).min()
     }
 
     fn due_of(&self, lane: Lane) -> Option<Duration> {
-        let watched = self.lanes.get(&lane)?;
-        let (oldest, _) = watched.out.first_key_value()?;
+        let watched = &self.lanes[lane as usize];
+        let oldest = watched.out.front()?;
         let for_flushes = match lane {
             Lane::Journal => self.flushes.steady + self.flushes.steady / 4,
             Lane::Index => FLUSHES_PER_INDEX_JOB * self.flushes.last,

@@ -2,7 +2,7 @@
 
 use super::Tip;
 use keelway_format::{Bucket, IdKey, NsId, Seen, Seq};
-use keelway_store::{Disk, StoreError};
+use keelway_store::{Disk, StoreError, Stored};
 
 /// A namespace that wakes with this many recent IDs, or with any on its shelf, is lively: it will likely
 /// be written again soon, so it stays longer.
@@ -35,22 +35,28 @@ pub(super) enum Found {
 }
 
 impl Lookup {
-    /// Whether it takes no more than a few rows. False if the disk cannot tell.
-    pub fn is_small(&self, disk: &Disk) -> bool {
-        match &self.what {
-            Sought::Namespace(_) => keelway_store::has_short_policy(disk, self.ns) == Ok(true),
-            Sought::Ids(keys) => keys.len() <= FEW_IDS,
+    /// As [`Lookup::run`], if it takes no more than a few rows and the disk gives them.
+    pub fn run_if_small(&self, disk: &Disk, network: NsId) -> Option<Loaded> {
+        match self.what {
+            Sought::Namespace(horizon) => {
+                let stored = keelway_store::load_if_short(disk, self.ns, horizon).ok()??;
+                Some(Loaded { ns: self.ns, token: self.token, what: self.wake(stored, horizon, network) })
+            }
+            Sought::Ids(ref keys) => (keys.len() <= FEW_IDS).then(|| self.run(disk, network).ok())?,
         }
+    }
+
+    fn wake(&self, stored: Stored, horizon: Bucket, network: NsId) -> Found {
+        let is_lively = stored.horizon > horizon || stored.recent.len() >= LIVELY_IDS;
+        let old_use = stored.policy.iter().rfind(|entry| entry.write.is_old_use()).map(|one| one.seq);
+        Found::Namespace(Box::new(Tip::restore(network, self.ns, stored)), is_lively, old_use)
     }
 
     pub fn run(&self, disk: &Disk, network: NsId) -> Result<Loaded, StoreError> {
         let Self { ns, token, .. } = *self;
         let what = match &self.what {
             &Sought::Namespace(horizon) => {
-                let stored = keelway_store::load(disk, ns, horizon)?;
-                let is_lively = stored.horizon > horizon || stored.recent.len() >= LIVELY_IDS;
-                let old_use = stored.policy.iter().rfind(|entry| entry.write.is_old_use()).map(|one| one.seq);
-                Found::Namespace(Box::new(Tip::restore(network, ns, stored)), is_lively, old_use)
+                self.wake(keelway_store::load(disk, ns, horizon)?, horizon, network)
             }
             Sought::Ids(keys) => {
                 let seen = keelway_store::find_ids(disk, ns, keys)?;
