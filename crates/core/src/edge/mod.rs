@@ -18,6 +18,7 @@ use keelway_format::{Action, Decline, NotYet, NsId, Prefix, PublicKey, Ticket, T
 use keelway_gateway::{Gateway, Output, Stock};
 use keelway_marks::{mark, rule};
 use keelway_member::Tuning;
+use keelway_member::link::beat::LIVELY_FOR;
 use keelway_member::messages::peer::Message;
 use keelway_member::outbox::is_errand;
 use keelway_member::versions;
@@ -67,12 +68,23 @@ pub(crate) struct Edge {
     /// The backlogs that have been drawn on since `recounted_at`.
     drawn: Vec<NsId>,
     recounted_at: Duration,
+    /// When a reader last got a live page.
+    paged_at: Option<Duration>,
 }
 
 impl Edge {
     pub fn new(gateway: Gateway) -> Self {
-        let (deferred, waves, steering, drawn, recounted_at) = Default::default();
-        Self { gateway, intake: Intake::new(Side::Edge), deferred, waves, steering, drawn, recounted_at }
+        let (deferred, waves, steering, drawn, recounted_at, paged_at) = Default::default();
+        Self {
+            gateway,
+            intake: Intake::new(Side::Edge),
+            deferred,
+            waves,
+            steering,
+            drawn,
+            recounted_at,
+            paged_at,
+        }
     }
 
     /// Answers a client's ping, with this node's own time.
@@ -146,6 +158,11 @@ impl Edge {
     /// The clients that other gateways have steered here.
     pub fn visitors(&self) -> usize {
         self.steering.visitors()
+    }
+
+    /// Whether it has lately fed a reader, or sent to a busy committee.
+    pub fn is_lively(&self, now: Duration) -> bool {
+        self.paged_at.max(self.gateway.last_pace().map(|(_, at)| at)).is_some_and(|at| now < at + LIVELY_FOR)
     }
 
     pub fn deadline(&self) -> Option<Duration> {
@@ -233,6 +250,9 @@ impl Edge {
         for output in self.gateway.take_outputs() {
             match output {
                 Output::Reply(session, reply) => {
+                    if matches!(reply, Reply::Live(_)) {
+                        self.paged_at = Some(cx.now);
+                    }
                     let hint = self.steering.replies(
                         (session, &reply),
                         (cx.out.me, &self.gateway),

@@ -109,6 +109,9 @@ impl Beat {
     }
 }
 
+/// How long a node counts as having a part in a busy committee, after the last sign of that.
+pub const LIVELY_FOR: Duration = Duration::from_secs(5);
+
 /// Whether requests may wait unread, so that one wake-up serves several.
 #[derive(Default)]
 pub struct Tick {
@@ -122,6 +125,11 @@ pub struct Tick {
 impl Tick {
     pub(crate) fn hear_pace(&mut self, pace: Option<Duration>, now: Duration) {
         self.pace = pace.map(|pace| (pace, now)).or(self.pace);
+    }
+
+    /// A stall ends no committee's being busy, so this lasts for some seconds.
+    pub fn is_member_of_busy(&self, now: Duration) -> bool {
+        self.pace.is_some_and(|(_, at)| now < at + LIVELY_FOR)
     }
 
     /// A client's request has come, or a gateway's bundle.

@@ -1,6 +1,6 @@
 //! The links to other nodes: which peers are down, and what may leave for each now.
 
-pub(crate) mod beat;
+pub mod beat;
 pub(crate) mod favours;
 pub(crate) mod jitter;
 pub mod liveness;
