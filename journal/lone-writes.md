@@ -66,7 +66,7 @@ The next savings are to choose a member that the gateway already has a link to, 
 ## Not kept
 
 - **Followers that watch a lone batch late.** Its gateway watches the leader anyway. But a leader that froze right after a write was then replaced later than the scripts of `traps/strain.rs` allow.
-- **One flush for each member.** The commit's flush [bounds what a lone survivor leaves in doubt](bugs/recovery-omits-last-half-second.md), and any member may be that survivor.
+- **One flush for each member.** The commit's flush [bounds what a lone survivor leaves in doubt](bugs/recovery-omits-last-half-second.md), and any member may be that survivor. It [went later](lone-write-on-disk.md), once recoveries kept such a tail.
 - **Later checkpoints.** They take about 560 of the 5,500 syncs a second, but hold the apps' accounts, which no replay restores.
 
 ## What the changes uncovered

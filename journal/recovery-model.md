@@ -85,3 +85,5 @@ They also show each limit. They took 51 s on two cores of a busy machine, of whi
 - The bounds are small, and states are compared by 64-bit hashes. This is evidence, and no proof.
 
 A seed now [withholds](withheld-entries.md) one uncommitted write until the `Resume`. The judge holds what a reader is told to keep against what it saw, and that breaks without `ResumeNamesFirst`. The counts above are from before that change.
+
+A power cut can also [take the commit of a node's last write](lone-write-on-disk.md), which then becomes such a tail. The judge demands that a plan keeps all that an answering node has known to be committed, and that breaks without `OnlyCommitsOfDataWait`.

@@ -1,0 +1,80 @@
+# What a lone write costs a member's disk
+
+**A member flushes a lone write once. It writes the commit and the certified head without a flush, and many writes share an update of the index.**
+
+## The problem
+
+With 1,200 nodes on 15 machines, 5,000 quiet writes a second took 47 cores. The profile was flat: each wake-up of a thread cost about 250 µs there, whatever it did, since every cache was cold.
+On five members a lone write took ten flushes, three to five updates of the index, and a timer before each second flush. The end of each was a turn.
+
+The floor is one flush for each member, since a member must hold the batch before it signs. Nothing else needs a thread or a timer of its own.
+
+The second flush held the commit and the head. It narrowed what a lone survivor [leaves in doubt](bugs/recovery-omits-last-half-second.md), and let a restart apply the batch with no leader. The update came early only to prove the head in time for that flush.
+
+## What is kept
+
+The simulator's counts are for 200 writes, 100 ms apart, on five members. Each row takes one change away from the whole, and `traps/lone_writes.rs` holds them.
+
+| | Flushes | Jobs on the index |
+|---|--:|--:|
+| All three changes | **1,062** | **170** |
+| Without: the commit is written plainly, and waits up to 500 ms for a flush to ride on | 2,000 | 170 |
+| Without: the head goes into the journal unchecked, and needs no update | 1,664 | 471 |
+| Without: an update of a little data waits for the next checkpoint | 1,334 | 511 |
+
+These are for each write on real processes, one run each. The 30 nodes shared four cores of a crowded host, and each was a member for 20 writes a second.
+
+| | Flushes | Jobs on the index | Turns | Processor time |
+|---|--:|--:|--:|--:|
+| 30 nodes, before | 9.73 | 2.84 | 45.1 | 9.1 ms |
+| 30 nodes, with the three changes alone | 5.05 | 0.13 | 34.3 | 6.4 ms |
+| 1,200 nodes on 15 machines, before | 7.8 | 3.1 | 43.5 | |
+| The same, with the changes to messages and loads too | 4.4 | 0.15 | 27 | |
+
+On the 30 nodes, the storage's timers then fired 0.05 times a write, and those that put namespaces to sleep never did. Up to 512 namespaces now wait for some other turn to fall asleep, where it was 64.
+A plain write took 23 µs and no sleep. A flush took 170 µs of its thread, and three sleeps.
+
+**The plain write** holds the very bytes that the next flush writes again, at the same place. So nothing waits for it, it needs no turn at its end, and it runs on the thread that has the turn. If one takes 10 ms, another thread makes them for 10 s.
+A disk that hangs inside such a write stops the node's turns, and its peers then take it for frozen.
+
+**The unchecked head** has its signers' keys beside it. A start or a backup checks them when it reads the record. Otherwise the update does, for all its certificates together.
+
+**A resting node's first four updates stay prompt.** That costs little, and its namespaces sleep, and a hung index shows, as soon as before.
+
+I also trimmed work that every turn or flush repeated: the deadline was computed twice, the watchdog walked trees, each flush formatted its note's name, and a load read its summary twice. The profile gave the last three up to 3.7% together. Their gain is below what this host can measure.
+
+## Which commits may wait
+
+A power cut can take a commit that is not flushed. The batch is then that member's unsettled tail, which a recovery [withholds until the resumption](withheld-entries.md). So a commit waits only where the tail is sure to come back.
+
+| It keeps its flush if | Because |
+|---|---|
+| The last checkpoint does not show version 13 | A backup of that folder notes no tail |
+| The batch changes a policy, has an operation other than a known ticket, or is the roster's | A tail may end at a change, and holds no operation. The roster has none |
+| The unapplied batches weigh over 64 KiB | A tail ends at 4 MiB |
+| The namespace has had a trim or a retention | It may forget IDs while it is frozen, and the resumption then takes the write for a possible repeat |
+| The namespace had another entry within 100 ms | It mostly has live readers, who would have to undo the entry and read it again |
+| The node makes 150 flushes a second, or one took half a second | Another flush comes soon, or the watchdog needs a fresh flush time |
+
+**The price.** If the power fails within half a second of a lone write, and the committee is then recovered from that member alone, the frozen log and an export from that backup lack the write until the owners resume. That time was about 5 ms.
+
+The network model has this as `OnlyCommitsOfDataWait`. `decrees/commits.rs` has a script for each of the first five rows. The simulated disk tears plain writes at a power cut, so every storm and restore meets them: 2,467 of 3,000 storms made one.
+`power-cut-takes-lone-writes-commit` shows it on real processes, by overwriting all that follows a survivor's last flush.
+
+## Options that were not kept
+
+| Option | Verdict |
+|---|---|
+| Let the commit wait, and write nothing | A killed process would lose what 23 µs can keep |
+| Keep the commit in the restart note's memory file system | It never waits for a disk. But a copy of a killed node's folder, or a container with new notes, would lack it |
+| Have the journal's thread make the plain write | It is a wake-up, and so saves little over a flush |
+| Check the certificate as it comes, and use the old record | Three signatures on each follower, one at a time and cold |
+| Zeros ahead of the journal, or `O_DIRECT` | 3.0 sleeps and 160 to 177 µs a flush, against 3.2 and 170. The three are the data, the device's cache and, as I read ext4 without a journal, the inode's time of change |
+| Let every small update wait for the checkpoint | It saves four updates after a rest. But a hung index showed 5 s later, and sleep came as much later |
+
+## What the changes uncovered
+
+- **A plan did not ask for a survivor's tail.** A node's holdings leave out what it does not know to be committed. So an earlier backup passed for its own, if it lacked only the last write. I saw that while adding the lost commit to the model.
+  A plan now asks for that node's backup. My first rule asked without end in 2 of 2,000 restores, which stopped the recovery. A backup that can note no tail, or is under ten minutes old, now always satisfies it. `recover apply` still compares only holdings.
+- **The commit's timer was how a starved leader saw its own pauses.** A node sees a stall only if a deadline falls in it. A leader with steady batches now sets itself deadlines after its first stall.
+- **Two late echoes in a row passed for a full link.** On a path that had grown longer and jittered, credit was then cut for seconds in 5 of 12 seeds, with none of these changes. It now takes three, and none of the 12 does.
