@@ -101,7 +101,9 @@ impl Lead {
         let (bounds, now) = (host.tuning.credit(), host.now.elapsed);
         let credit = self.pool.credit(bounds);
         let throttle = Throttle { pace_us, credit_bytes: u32::try_from(credit).unwrap_or(u32::MAX) };
-        if let Some(shares) = self.shares.review(self.pool.in_use(bounds).max(credit), credit, now) {
+        let flight = self.pacing.service(self.flights.front().map(|one| now - one.proposed_at));
+        if let Some(shares) = self.shares.review((self.pool.in_use(bounds).max(credit), credit), flight, now)
+        {
             for follower in &followers {
                 host.out.post(replica.envelope(*follower), MemberMessage::Shared(shares.clone()));
             }

@@ -5,12 +5,17 @@
 //! from a queue: a delay that outlasts a few round trips of cuts is taken for distance.
 
 use keelway_format::Member;
+use keelway_marks::rule;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// An echo that is late by less than the first may have met late threads or a longer path. A queue on a full link soon
 /// grows past that, and then counts until it is under the second.
 const QUEUE_BEGINS: Duration = Duration::from_millis(200);
 const QUEUE_ENDS: Duration = Duration::from_millis(50);
+/// An echo that has been out for this long counts before it is back. A queue that grows fast would otherwise be seen
+/// only once it had been passed, and a follower behind a stalled link would keep its last quick echoes for ever.
+const OVERDUE: Duration = Duration::from_millis(500);
 /// Cuts have this many of the longest round trip to end a queue.
 const TRIPS_TO_DRAIN: u32 = 5;
 
@@ -18,6 +23,8 @@ const TRIPS_TO_DRAIN: u32 = 5;
 pub(super) struct Links {
     /// Each follower's last three round trips. On a long path, two in a row are often late by chance.
     trips: Vec<(Member, [Duration; 3])>,
+    /// When each follower was first sent an echo since it last answered one.
+    owed: BTreeMap<Member, Duration>,
     /// The round trip to a majority, if it has been found to be longer than the quickest batch with no queue.
     distance: Duration,
     /// While there is a queue: since when, and the longest round trip in that time.
@@ -26,7 +33,15 @@ pub(super) struct Links {
 }
 
 impl Links {
+    pub fn sent_echo(&mut self, follower: Member, now: Duration) {
+        self.owed.entry(follower).or_insert(now);
+        if self.trips.iter().all(|(member, _)| *member != follower) {
+            self.trips.push((follower, Default::default()));
+        }
+    }
+
     pub fn echoed(&mut self, follower: Member, took: Duration) {
+        self.owed.remove(&follower);
         match self.trips.iter_mut().find(|(member, _)| *member == follower) {
             Some((_, trips)) => *trips = [trips[1], trips[2], took],
             None => self.trips.push((follower, [Duration::ZERO, Duration::ZERO, took])),
@@ -35,7 +50,12 @@ impl Links {
 
     /// Finds by how much a round trip to a majority of so many voters has stayed longer than the `quickest` batch.
     pub fn review(&mut self, voters: usize, quickest: Duration, now: Duration) {
-        let mut trips = Vec::from_iter(self.trips.iter().map(|(_, [a, b, c])| *a.min(b).min(c)));
+        let overdue = |follower| {
+            let age = self.owed.get(follower).map(|since| now - *since);
+            age.filter(|age| *age >= OVERDUE && rule("core.overdue_echoes_count")).unwrap_or_default()
+        };
+        let mut trips =
+            Vec::from_iter(self.trips.iter().map(|(one, [a, b, c])| overdue(one).max(*a.min(b).min(c))));
         trips.sort_unstable();
         let Some(&trip) = (voters / 2).checked_sub(1).and_then(|last| trips.get(last)) else { return };
         let has_outlasted =

@@ -245,6 +245,7 @@ impl Lead {
         {
             self.echo_at = now + ECHO_EVERY;
             for voter in replica.raft.config().all_voters().filter(|voter| *voter != replica.seat.member) {
+                self.links.sent_echo(voter, now);
                 host.out.post(replica.envelope(voter), MemberMessage::Echo(now.as_micros() as u64));
             }
         }
@@ -334,7 +335,9 @@ impl Lead {
                 now,
             );
             let service = self.pacing.service(self.flights.front().map(|one| now - one.proposed_at));
-            self.pool.begin(service.saturating_sub(self.links.queue), self.shares.trip, now);
+            // The gateways' answers may pass a full link more than once, so their time would keep its queue standing.
+            let trip = if self.links.queue.is_zero() { self.shares.trip } else { Duration::ZERO };
+            self.pool.begin(service.saturating_sub(self.links.queue), trip, now);
             let index = replica.raft.last_index() + 1;
             self.queues.learn_time(time.time, &host.spaces, host.now);
             self.cut(time, replica, host);

@@ -25,6 +25,8 @@ pub(crate) struct Shares {
     taken: HashMap<(NsId, PublicKey), u64>,
     span: Duration,
     reviewed_at: Duration,
+    /// The pool that is being split, and when it may next double.
+    pool: Option<(usize, Duration)>,
     /// How long a write's answer takes on average, if those of gateways that make no claim take no time.
     pub trip: Duration,
 }
@@ -50,12 +52,24 @@ impl Shares {
         }
     }
 
-    /// The shares of a pool of so many bytes, if they are due. `credit` is what other namespaces have.
-    pub fn review(&mut self, pool_bytes: usize, credit: usize, now: Duration) -> Option<Vec<Share>> {
+    /// The shares of a pool of so many bytes, if they are due. `credit` is what other namespaces have,
+    /// and a batch now takes `flight`.
+    pub fn review(
+        &mut self,
+        (pool_bytes, credit): (usize, usize),
+        flight: Duration,
+        now: Duration,
+    ) -> Option<Vec<Share>> {
         if self.claims.is_empty() || now < self.reviewed_at + CLAIM_EVERY {
             return None;
         }
         self.span += now - std::mem::replace(&mut self.reviewed_at, now);
+        // The pool grows with what batches take, so a backlog would flood a link before any of it had been answered.
+        let (known, grows_at) = *self.pool.get_or_insert((pool_bytes, now + flight));
+        let (most, grows_at) = if now < grows_at { (known, grows_at) } else { (2 * known, now + flight) };
+        let pool_bytes = pool_bytes.min(most);
+        let credit = credit.min(pool_bytes);
+        self.pool = Some((pool_bytes, grows_at));
         self.claims.retain(|_, (at, _)| now < *at + CLAIM_LASTS);
         let claims = self.claims.values().flat_map(|(_, claims)| claims);
         let (mut claimed, mut all) = (BTreeMap::from_iter(claims.map(|claim| (claim.ns, 0))), 1);
