@@ -267,6 +267,14 @@ mod tests {
     }
 
     #[test]
+    fn a_crowd_does_not_swamp_a_slow_receiver_for_long() {
+        let scene = Scene { batch: 150, every_ms: 10, step_ms: 0, service_ms: 300, trip_ms: 400 };
+        let offered = |sender: usize, now: u64| usize::from((now + sender as u64).is_multiple_of(30));
+        let Tally { taken, longest_wait_ms, .. } = run(scene, 1200, 10_000, offered);
+        assert!(taken.iter().sum::<usize>() == 75_000 && longest_wait_ms <= 500, "{longest_wait_ms}");
+    }
+
+    #[test]
     fn slow_answers_hold_no_steady_sender_back() {
         let scene = Scene { batch: 1800, every_ms: 75, step_ms: 0, service_ms: 900, trip_ms: 1200 };
         assert_eq!(run(scene, 2, 20_000, |_, _| 1).most_held, 0);

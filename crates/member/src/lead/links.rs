@@ -68,3 +68,22 @@ impl Links {
         self.queue = self.standing.map_or(Duration::ZERO, |_| queue);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use keelway_format::PublicKey;
+
+    #[test]
+    fn an_echo_that_stays_out_shows_a_queue_although_the_last_ones_were_quick() {
+        let (mut links, ms) = (Links::default(), Duration::from_millis);
+        let follower = Member { number: 1, node: PublicKey([1; 32]), disk: Default::default() };
+        (0..3).for_each(|_| links.echoed(follower, ms(30)));
+        let queues = [100, 500, 900].map(|now| {
+            links.sent_echo(follower, ms(now));
+            links.review(3, ms(30), ms(now));
+            links.queue
+        });
+        assert_eq!(queues, [ms(0), ms(0), ms(770)]);
+    }
+}
