@@ -47,3 +47,7 @@ pub const TRIMMED_IDS_KEPT_MS: u64 = 3_600_000;
 pub const TOKEN_AHEAD_MS: u64 = 3_600_000;
 /// How far in the past a client lets a closing time be.
 pub const CLOSING_PAST_MS: u64 = 86_400_000;
+/// The waits, in milliseconds, that a "busy" from a full queue advises. Others concern one write or its key.
+pub const FULL_HINTS_MS: std::ops::RangeInclusive<u32> = 50..=100;
+/// Among those, the wait after a leader has had no room for one more refusal or duplicate. Other writes may still pass.
+pub const VERDICTS_HINT_MS: u32 = 99;

@@ -9,6 +9,7 @@
 //! Large writes also wait for each other. So little stands in front of a small write on the link, and no burst can
 //! overflow the link and break it.
 
+use crate::refusals::{Cramp, PROBE_AFTER};
 use crate::sessions::{Call, Open};
 use crate::{Gateway, Limits, Way};
 use foldhash::HashMap;
@@ -44,11 +45,16 @@ struct Line {
     unchecked_bytes: usize,
     /// Whether it waits for a turn.
     is_listed: bool,
+    cramp: Option<Cramp>,
 }
 
 impl Line {
     fn is_spent(&self) -> bool {
         self.outstanding_bytes == 0 && self.held_bytes == 0 && !self.is_listed
+    }
+
+    fn is_cramped(&self, now: Duration) -> bool {
+        self.cramp.is_some_and(|cramp| cramp.bars(self.outstanding_bytes, now))
     }
 
     fn claim(&self, ns: NsId, trip: Duration) -> Claim {
@@ -82,6 +88,10 @@ pub(crate) struct Credit {
     /// A line that has a share is in those only for a large write that the share has room for.
     shares: Vec<Share>,
     shares_until: Duration,
+    /// A line that is cramped waits for no turn until it has an answer, or until its time here.
+    probes: VecDeque<(Duration, NsId)>,
+    /// How many writes all lines hold.
+    held: usize,
     /// A running mean of the time from a write's leaving to its answer.
     trip: Duration,
 }
@@ -100,8 +110,7 @@ impl Credit {
     }
 
     pub fn holds_any(&self) -> bool {
-        !(self.turns.is_empty() && self.large_turns.is_empty())
-            || self.shared_lines().any(|(_, line)| !line.held.is_empty())
+        self.held > 0 || !(self.turns.is_empty() && self.large_turns.is_empty())
     }
 
     fn share_of(&self, ns: NsId) -> Option<Share> {
@@ -117,18 +126,49 @@ impl Credit {
         self.spent_bytes < self.bytes(limits) + shared_bytes
     }
 
-    pub fn time_trip(&mut self, took: Duration) {
-        let (known, took) = (self.trip.as_micros() as u64, took.as_micros() as u64);
+    /// A write has its verdict.
+    pub fn judged(&mut self, open: &Open, sent_at: Duration, now: Duration) {
+        if let Some(Line { cramp: Some(cramp), .. }) = self.lines.get_mut(&open.ask.ns()) {
+            cramp.ease(open.ask.bytes, now);
+        }
+        let (known, took) = (self.trip.as_micros() as u64, (now - sent_at).as_micros() as u64);
         self.trip = Duration::from_micros(if known == 0 { took } else { (15 * known + took) / 16 });
+    }
+
+    /// A member has had no room for this write, which is still counted as outstanding.
+    pub fn cramp(&mut self, open: &Open, now: Duration) {
+        let (ns, probe_at) = (open.ask.ns(), now + PROBE_AFTER);
+        let line = self.lines.get_mut(&ns).expect("a line stays while it has writes");
+        let bytes = line.outstanding_bytes - open.ask.bytes;
+        line.cramp = Some(Cramp { bytes, probe_at });
+        while self.probes.pop_front_if(|(at, _)| *at + PROBE_AFTER <= now && self.held == 0).is_some() {}
+        self.probes.extend((bytes == 0).then_some((probe_at, ns)));
+    }
+
+    /// Holds an outstanding write again, in its place.
+    pub fn take_back(&mut self, open: &Open, limits: &Limits) {
+        self.hold(open);
+        self.leave(open, limits);
+    }
+
+    fn hold(&mut self, open: &Open) {
+        let line = self.lines.get_mut(&open.ask.ns()).expect("a line stays while it has writes");
+        line.held.insert(open.order, (open.call(), open.ask.bytes));
+        (line.held_bytes, self.held) = (line.held_bytes + open.ask.bytes, self.held + 1);
+    }
+
+    /// Has a line wait for its turn, if it holds writes and has no share.
+    fn list_if_due(&mut self, ns: NsId) {
+        if self.share_of(ns).is_none() && self.lines.get(&ns).is_some_and(|line| !line.held.is_empty()) {
+            self.list(ns);
+        }
     }
 
     /// Replaces the shares.
     pub fn share(&mut self, shares: &[Share], now: Duration) {
         let shares = Vec::from_iter(shares.iter().take(SHARED_NAMESPACES).copied());
         for Share { ns, .. } in std::mem::replace(&mut self.shares, shares) {
-            if self.share_of(ns).is_none() && self.lines.get(&ns).is_some_and(|line| !line.held.is_empty()) {
-                self.list(ns);
-            }
+            self.list_if_due(ns);
         }
         self.shares_until = now + SHARES_LAST;
     }
@@ -173,6 +213,7 @@ impl Credit {
         let line = self.lines.entry(ns).or_default();
         let is_large = large(bytes, limits) > 0;
         let is_next = line.held.is_empty()
+            && !line.is_cramped(now)
             && !(is_large && (self.large_bytes >= limits.large_out_bytes || !self.large_turns.is_empty()));
         let may_overdraw = line.outstanding_bytes == 0 && !is_large;
         let has_room =
@@ -185,11 +226,8 @@ impl Credit {
             Way::Overdrawn
         } else {
             mark("core.write_held");
-            line.held.insert(open.order, (open.call(), bytes));
-            line.held_bytes += bytes;
-            if share.is_none() {
-                self.list(ns);
-            }
+            self.hold(open);
+            self.list_if_due(ns);
             return Way::Held;
         };
         line.outstanding_bytes += bytes;
@@ -208,7 +246,7 @@ impl Credit {
         let (ns, bytes) = (open.ask.ns(), open.ask.bytes);
         let line = self.lines.get_mut(&ns).expect("a line stays while it has writes");
         if matches!(open.way, Way::Held | Way::Parked) {
-            line.held.remove(&open.order);
+            self.held -= usize::from(line.held.remove(&open.order).is_some());
             line.held_bytes -= bytes;
         } else {
             line.outstanding_bytes -= bytes;
@@ -218,15 +256,20 @@ impl Credit {
         }
         if line.is_spent() {
             self.lines.remove(&ns);
+        } else if line.cramp.is_some() {
+            self.list_if_due(ns);
         }
     }
 
     /// The next held write that there is credit for. The caller sends it, as [`Way::OnCredit`].
-    pub fn release(&mut self, limits: &Limits) -> Option<Call> {
+    pub fn release(&mut self, limits: &Limits, now: Duration) -> Option<Call> {
+        while let Some((_, ns)) = self.probes.pop_front_if(|(at, _)| *at <= now) {
+            self.list_if_due(ns);
+        }
         let is_due = |(share, line): &(&Share, &Line)| {
-            !line.held.is_empty()
-                && line.outstanding_bytes < line.window(share, self.trip)
-                && !(line.is_listed && line.next_is_large(limits))
+            let has_room = line.outstanding_bytes < line.window(share, self.trip) && !line.is_cramped(now);
+            let awaits_turn = line.is_listed && line.next_is_large(limits);
+            has_room && !awaits_turn && !line.held.is_empty()
         };
         let due =
             self.shared_lines().find(is_due).map(|(share, line)| (share.ns, line.next_is_large(limits)));
@@ -234,7 +277,7 @@ impl Credit {
             Some((ns, false)) => return self.take_next(ns, limits),
             Some((ns, true)) => {
                 self.list(ns);
-                return self.release(limits);
+                return self.release(limits, now);
             }
             None => {}
         }
@@ -249,9 +292,10 @@ impl Credit {
                 self.large_turns.push_back(ns);
                 continue;
             }
-            let (is_shared, next) = (self.share_of(ns).is_some(), self.take_next(ns, limits));
+            let (is_shared, is_cramped) = (self.share_of(ns).is_some(), self.lines[&ns].is_cramped(now));
+            let next = if is_cramped { None } else { self.take_next(ns, limits) };
             let line = self.lines.get_mut(&ns).expect("a line stays while it is listed");
-            line.is_listed = !(line.held.is_empty() || is_shared);
+            line.is_listed = !(line.held.is_empty() || is_shared || is_cramped);
             self.turns.extend(line.is_listed.then_some(ns));
             if next.is_some() {
                 return next;
@@ -266,6 +310,7 @@ impl Credit {
     fn take_next(&mut self, ns: NsId, limits: &Limits) -> Option<Call> {
         let line = self.lines.get_mut(&ns)?;
         let (_, (call, bytes)) = line.held.pop_first()?;
+        self.held -= 1;
         (line.outstanding_bytes, line.held_bytes) = (line.outstanding_bytes + bytes, line.held_bytes - bytes);
         (self.spent_bytes, self.large_bytes) =
             (self.spent_bytes + bytes, self.large_bytes + large(bytes, limits));

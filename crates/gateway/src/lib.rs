@@ -8,7 +8,7 @@
 //! - `route` picks the member to ask, and `outbox` paces the messages to it.
 //! - `scrutiny`, `canaries` and `witnesses` find a member that keeps answers or pages back, or forges them.
 //! - `credit` keeps a crowd of writes from swamping a leader, and `claims` gets its backlog here a share of that.
-//! - `barred` slows keys that have no right to write.
+//! - `refusals` backs off from a member that is full all the same, and `barred` slows keys that have no right to write.
 //! - `follows`, `pages` and `relay` hand live pages to readers, and `digest` joins those for a crowd.
 //! - `streams` keeps those pages in order and with no gap, across any change of relay, member or leader.
 //! - `returns` takes a reader that comes back to its cursor.
@@ -31,6 +31,7 @@ mod pages;
 mod passes;
 mod patience;
 mod recent;
+mod refusals;
 mod relay;
 mod returns;
 mod route;
@@ -408,7 +409,7 @@ impl Gateway {
         }
         self.holding.retain(|committee| {
             let route = self.routes.of(*committee);
-            while let Some(call) = route.credit.release(&self.limits) {
+            while let Some(call) = route.credit.release(&self.limits, cx.now) {
                 let open = self.sessions.get_mut(call).expect("a write leaves its line when it is closed");
                 open.way = Way::OnCredit;
                 note(&mut self.eased, open.ask.ns());
@@ -631,9 +632,15 @@ impl Gateway {
             (open.sent_to == Some(from) || !rule("gateway.answers_come_from_the_asked"))
                 && open.committee == committee
         };
-        let Some(open) = self.sessions.get_mut(call).filter(was_asked) else { return false };
+        if self.sessions.get_mut(call).filter(was_asked).is_none() {
+            return false;
+        }
         self.routes.answered(committee, from, cx.now);
-        let route = self.routes.of(committee);
+        if matches!(answer, Answer::Declined(Decline::Busy { retry_ms }) if self.keeps_refused(call, retry_ms, cx.now))
+        {
+            return false;
+        }
+        let (open, route) = (self.sessions.get_mut(call).expect("it is open"), self.routes.of(committee));
         // A request can be turned away on the spot, which shows nothing about those before it.
         if !matches!(answer, Answer::Declined(_))
             && open.sent_to == Some(from)
@@ -662,7 +669,9 @@ impl Gateway {
             if let Some(sent_at) = open.sent_at {
                 self.out.trace.ended(Stage::GatewayHeld, open.ask.came_at, sent_at);
                 self.out.trace.ended(Stage::GatewayAsked, sent_at, cx.now);
-                route.credit.time_trip(cx.now - sent_at);
+                if matches!(answer, Answer::Verdict(_)) {
+                    route.credit.judged(open, sent_at, cx.now);
+                }
             }
             if route.pace.is_some() && matches!(answer, Answer::Verdict(Verdict::Saved(_))) {
                 self.goodwill.earn(call.0);

@@ -43,6 +43,8 @@ pub(crate) struct Open {
     /// The lowest head at which it has been.
     pub start: Option<Seq>,
     pub has_pass: bool,
+    /// How often a member has had no room for it.
+    pub refusals: u8,
     /// What changes of members have cut out of a follow that has a token.
     pub arrears: Option<Box<Arrears>>,
 }
@@ -59,6 +61,7 @@ impl Open {
             is_granted: false,
             start: None,
             has_pass: false,
+            refusals: 0,
             arrears: None,
         }
     }

@@ -19,8 +19,6 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// The hints that come with a full queue. Others concern one write or its key.
-pub(crate) const FULL_HINTS_MS: RangeInclusive<u32> = 50..=100;
 /// A brake counts in these parts of a write. The first surplus is one of them.
 const PARTS: u32 = 8;
 const MOST_SURPLUS: u32 = 4 * PARTS;

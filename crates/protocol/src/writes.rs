@@ -6,7 +6,7 @@
 mod batches;
 
 use crate::api::{Draft, Event, Id};
-use crate::brakes::{Brakes, FULL_HINTS_MS};
+use crate::brakes::Brakes;
 use crate::calls::{Calls, NEVER, Stage};
 use crate::drafted::Drafted;
 use crate::eras::Height;
@@ -270,7 +270,7 @@ impl Writes {
                 self.finish(link, tag, Outcome::NotYet(why), None);
             }
             Decline::Busy { retry_ms } => {
-                let is_full = FULL_HINTS_MS.contains(&retry_ms);
+                let is_full = limits::FULL_HINTS_MS.contains(&retry_ms);
                 if let Some(ns) = sent.and_then(|call| call.what.brakable()).filter(|_| is_full) {
                     self.brakes.refused(link, ns);
                 }

@@ -426,7 +426,7 @@ impl Lead {
                 }
                 Decision::Final(_) => {
                     mark("core.verdict_over_budget");
-                    draft.decline(&ask, Decline::Busy { retry_ms: BUSY_RETRY_MS });
+                    draft.decline(&ask, Decline::Busy { retry_ms: keelway_format::limits::VERDICTS_HINT_MS });
                 }
                 Decision::NotYet(why) => draft.decline(&ask, Decline::NotYet(why)),
             }

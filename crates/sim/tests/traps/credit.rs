@@ -193,3 +193,23 @@ fn recover(stage: &mut Stage) {
         stage.release(member);
     }
 }
+
+#[test]
+fn a_backlog_does_not_cycle_through_a_follower_that_has_no_room() {
+    const FEW: &str = "few are turned away, and the clients hardly hear of it";
+    needs("gateway.refusals_free_no_credit", FEW, || {
+        let mut plan = busy(plan().near(B, [D]));
+        (plan.tuning.first_credit_bytes, plan.tuning.forward_bytes) = (40 * 512, 8 * 512);
+        let mut stage = Stage::with(plan)?;
+        let users = [D; 20].map(|node| stage.via(node));
+        (0..3).try_for_each(|_| stage.bid(D, "an early bid").map(drop))?;
+        stage.slow_down(B, A, ms(100));
+        let bids = users.map(|user| flood(&mut stage, user, 20)).concat();
+        let bids = outcomes(&mut stage, bids)?;
+        expect(bids.iter().all(|bid| matches!(bid, Outcome::Saved(_))), "all are saved")?;
+        let (refused, requests) = (counters(&stage, B).busy_answers, counters(&stage, D).requests);
+        println!("The follower turned away {refused}, and the gateway had {requests} requests for 400 bids.");
+        expect(refused > 0 && refused < 200 && requests < 450, FEW)?;
+        stage.end()
+    });
+}
