@@ -182,10 +182,12 @@ impl Routes {
                 mark("core.route_stalled");
                 overdue.stalled.insert(*committee, route.seek_after_stall(is_rare, out, cx));
             }
+            let give_up = self.patience.give_up(route, give_up, cx.now);
             if route.has_sought() && cx.now >= route.heard_at + give_up / 2 {
                 overdue.doubtful.insert(*committee);
             }
             if cx.now >= route.heard_at + give_up {
+                mark("gateway.committee_given_up");
                 overdue.hopeless.insert(*committee);
             }
         }

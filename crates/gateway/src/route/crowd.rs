@@ -41,7 +41,7 @@ impl Spacing {
 }
 
 impl Route {
-    pub(super) fn is_in_crowd(&self) -> bool {
+    pub fn is_in_crowd(&self) -> bool {
         let may_turn_busy = self.waiting >= MANY_WAITING && (self.is_frugal || self.is_new());
         self.may_be_in_crowd
             && (self.pace.is_some() || may_turn_busy)

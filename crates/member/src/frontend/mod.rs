@@ -78,6 +78,7 @@ pub struct Frontend {
     askers: BTreeSet<PublicKey>,
     /// Whether a gateway has asked for anything since the last batch.
     is_wanted: bool,
+    last_batch_at: Duration,
     forwarder: Forwarder,
     claims: claims::Claims,
     samples: samples::Samples,
@@ -145,6 +146,7 @@ impl Frontend {
             seekers: BTreeSet::new(),
             askers: BTreeSet::new(),
             is_wanted: false,
+            last_batch_at: Duration::ZERO,
             forwarder: Forwarder::default(),
             claims: Default::default(),
             samples: Default::default(),
@@ -349,7 +351,7 @@ impl Frontend {
         host: &mut Host,
     ) {
         host.clocks.see_stamp(batch.header.time, config, host.now, &mut host.out);
-        self.is_wanted = false;
+        (self.is_wanted, self.last_batch_at) = (false, host.now.elapsed);
         let leads = self.serving == Some((statement.term, self.me));
         if self.gateways.is_empty() && !leads {
             self.manifests.retain(|(_, index, _)| *index > statement.index);
@@ -462,7 +464,7 @@ impl Frontend {
             due.start_if(statement.index <= progress.committed, now);
         }
         self.give_up(|awaited| awaited.due.is_past(now), host);
-        if self.manifests.front().is_some_and(|(since, ..)| *since + CERTIFICATE_WAIT <= now) {
+        if self.manifests_lapse_at().is_some_and(|at| at <= now) {
             mark("core.batch_never_checked");
             self.reset(host);
         }
@@ -481,7 +483,7 @@ impl Frontend {
         let report_at = self.watchers.report(now, send);
 
         let oldest = self.awaited.front().and_then(|awaited| awaited.due.0).into_iter();
-        let expiry = oldest.chain(self.manifests.front().map(|(since, ..)| *since + CERTIFICATE_WAIT));
+        let expiry = oldest.chain(self.manifests_lapse_at());
         let overdue_at = self.lag.deadline().filter(|at| now < *at && !self.gateways.is_empty());
         expiry
             .chain(pulse_at)
@@ -490,6 +492,13 @@ impl Frontend {
             .chain(step_at)
             .chain(self.forwarder.deadline())
             .min()
+    }
+
+    /// When the batches of its manifests count as lost. A member that is only slow still checks earlier ones, and copies
+    /// of all its gateways' requests would make it slower.
+    fn manifests_lapse_at(&self) -> Option<Duration> {
+        let progressed_at = self.last_batch_at * u32::from(rule("core.slow_members_keep_their_requests"));
+        self.manifests.front().map(|(since, ..)| progressed_at.max(*since) + CERTIFICATE_WAIT)
     }
 
     /// Sends the gateways away while this member lags, and offers to serve while it does not. Returns when to go on.

@@ -1,12 +1,12 @@
 //! A large network whose hosts are full must not answer each slow write with more work.
 
-use crate::audience::total;
+use crate::audience::{busy, send_bid, total};
 use crate::overload::outcomes;
 use crate::stage::*;
 use keelway_core::Rate;
 use keelway_format::Prefix;
 use keelway_protocol::{Draft, Id, Outcome};
-use keelway_sim::{Failure, Plan, ms};
+use keelway_sim::{Failure, Plan, Processors, ms};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -161,5 +161,40 @@ fn a_crowd_gets_past_a_member_that_fails_at_once() {
 fn a_crowd_gets_past_both_members_of_its_site_at_once() {
     needs("gateway.crowds_try_another_site", "at once", || {
         gets_past(|stage| [6, 9].into_iter().for_each(|member| stage.freeze(member)))
+    });
+}
+
+#[test]
+fn a_member_that_is_seconds_behind_and_still_checks_has_nothing_sent_again() {
+    needs("core.slow_members_keep_their_requests", "nothing is sent again", || {
+        let mut stage = Stage::with(busy(plan().near(B, [D])))?;
+        (0..3).try_for_each(|_| stage.bid(D, "earlier").map(drop))?;
+        stage.hosts[B].processors = Processors::few(1, ms(500));
+        let (user, mut bids) = (stage.via(D), Vec::new());
+        for _ in 0..6 {
+            bids.push(send_bid(&mut stage, user, "slow"));
+            stage.run_for(ms(10))?;
+        }
+        outcomes(&mut stage, bids)?;
+        expect(total(&stage, |counters| counters.requests_resent) == 0, "nothing is sent again")
+    });
+}
+
+#[test]
+fn a_crowd_whose_answers_have_been_slow_is_not_turned_away_by_one_that_is_slower_still() {
+    needs("gateway.crowds_wait_for_slow_answers", "no bid is sent twice", || {
+        let mut opening = Opening::new()?;
+        opening.run(1_000, |_, _| {})?;
+        let draft = Draft::data(opening.stage.app.ns, &opening.stage.app.owner, "slow");
+        opening.stage.run_for(ms(500))?;
+        keelway_marks::take_marks();
+        for flush_ms in [500, 700, 3_500] {
+            SEATS.for_each(|member| opening.stage.hosts[member].flush = ms(flush_ms));
+            let sent = Vec::from_iter(
+                (0..40).map(|_| opening.stage.send(opening.users[0], draft.clone(), ms(30_000))),
+            );
+            outcomes(&mut opening.stage, sent)?;
+        }
+        expect(!keelway_marks::take_marks().contains("gateway.committee_given_up"), "no bid is sent twice")
     });
 }
