@@ -92,7 +92,7 @@ type Line = VecDeque<Waiting>;
 struct Herd {
     lines: Rota<Session, Line>,
     doomed: Rota<Session, Line>,
-    /// The lines by their next writes. It is made anew once the turns have gone round, so it may be a little behind.
+    /// The lines by their next writes. It is made anew once the turns have gone round, so it may lack a newcomer.
     oldest: BinaryHeap<Reverse<(Duration, Session)>>,
     /// The turns that are left until then.
     turns_left: usize,
@@ -186,19 +186,28 @@ impl Deferred {
         };
         let has_others = !lines.is_empty();
         let gives_way = |sender: &Sender, line: &Line| has_others && sender.is_all_doomed(line, now);
+        let mut returned = None;
         doomed.serve(|session, line| {
             let stays = self.senders.get(&session).is_some_and(|sender| gives_way(sender, line));
             if !(stays || line.is_empty()) {
+                returned = line.front().map(|first| Reverse((first.came_at, session)));
                 *lines.join(session) = std::mem::take(line);
             }
             stays
         });
+        let age = |session: Session, line: &Line| {
+            Some(Reverse((self.senders.get(&session)?.next_came_at(line, now)?, session)))
+        };
         if *turns_left == 0 {
-            let age = |(session, line): (&Session, &Line)| {
-                Some(Reverse((self.senders.get(session)?.next_came_at(line, now)?, *session)))
-            };
-            (*oldest, *turns_left) =
-                (lines.iter().filter_map(age).collect(), TURNS_PER_ROUND_TURN * lines.len());
+            *oldest = lines.iter().filter_map(|(session, line)| age(*session, line)).collect();
+            *turns_left = TURNS_PER_ROUND_TURN * lines.len();
+        }
+        while let Some(&listed @ Reverse((_, session))) = oldest.peek()
+            && let present = lines.get(&session).and_then(|line| age(session, line))
+            && present != Some(listed)
+        {
+            oldest.pop();
+            oldest.extend(present);
         }
         let goes_round =
             turns_left.is_multiple_of(TURNS_PER_ROUND_TURN) || !rule("core.oldest_backlog_goes_first");
@@ -234,6 +243,7 @@ impl Deferred {
         } else {
             lines.serve(|session, line| turn(session, line).is_some());
         }
+        oldest.extend(returned);
         if *bytes == 0 {
             self.herds.remove(&ns);
         }
@@ -297,7 +307,7 @@ mod tests {
         assert_eq!(take(&mut backlog(), 9, ms(3000)), [970, 100, 980, 990]);
         let mut deferred = backlog();
         push(&mut deferred, 1, &[999]);
-        assert_eq!(take(&mut deferred, 9, ms(1000)), [970, 999, 980, 990, 100]);
+        assert_eq!(take(&mut deferred, 9, ms(1000)), [970, 980, 990, 999, 100]);
     }
 
     #[test]
