@@ -39,4 +39,6 @@ with Network(3, THREE, STILL) as net:
     net.ok("revoke", house, "cheat", "--ungranted", "--key", "heir")
     again = net.text("app", "grant", house, "bob", "--key", "heir")[0]
     bids_on = writes(net, lot, "bob")
-finish(not bids_on, f"the bidder bids after the resumption: {resumed}; after `cheat` is revoked its grant exits {again}")
+finish(
+    not bids_on, f"the bidder bids after the resumption: {resumed}; after `cheat` is revoked its grant exits {again}"
+)

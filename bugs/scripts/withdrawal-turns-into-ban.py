@@ -26,4 +26,7 @@ with Network() as net:
     net.ok("revoke", house, "cheat", "--ungranted", "--key", "heir")
     bids_on = writes(net, lot, "guest")
     again = net.text("app", "grant", house, "desk", "--key", "heir")[0]
-finish(not bids_on or again != 0, f"after `cheat` is revoked the guest {'bids' if bids_on else 'is out'}, and a grant to `desk` exits {again}")
+finish(
+    not bids_on or again != 0,
+    f"after `cheat` is revoked the guest {'bids' if bids_on else 'is out'}, and a grant to `desk` exits {again}",
+)
