@@ -262,9 +262,9 @@ def test_runs_that_end_are_told_a_soft_close_whose_last_bid_has_aged_out(
 ) -> None:
     client = connect()
     [lot], house = create_lots(network, 1), client.create("house")
-    client.call("set", lot, settings={"close_at": round(time.time() * 1000) + 5000, "extend_ms": 6000})
-    client.write(lot, b"bid")
-    last = client.call("set", lot, settings={"max_age_ms": 1000})["seq"]
+    closing = {"close_at": round(time.time() * 1000) + 5000, "extend_ms": 6000}
+    client.call("set", lot, settings=closing | {"max_age_ms": 1000})
+    last = client.write(lot, b"bid")["seq"]
     while network.payloads(lot):
         time.sleep(0.2)
     cursors = work(client, house, skip_trimmed=True, **own)["cursors"]

@@ -70,7 +70,8 @@ export class Rights {
       const lists = inLists([...withdrawn.keys].map((key) => [key, withdrawn.roles]));
       return [...lists].map(([roles, keys]) => withdrawalOf(roles, keys));
     }
-    if (!roles) return revocations(this.catalog, this.unbanned(me, asked));
+    if (!roles)
+      return [...revocations(this.catalog, this.unbanned(me, asked)), ...this.sparedRoles(me, asked)];
     const lacks = (key: string) =>
       roles.some((role) => !this.standing(key).some((given) => given.role === role && given.issuer === me));
     const lists = inLists([...keys].filter(lacks).map((key) => [key, roles]));
@@ -276,6 +277,28 @@ export class Rights {
       if (lost.length > 0) tighten(banned, [key, lost.some(({ role }) => RANK[role] > 0) ? 0 : Infinity]);
     }
     return banned;
+  }
+
+  /**
+   * Withdraws the fallen roles of the keys that `asked` does not ban for them. Only that ends the namespaces' copies, and
+   * only an owner's withdrawal counts.
+   */
+  private sparedRoles(me: string, asked: Asked): Change[] {
+    const [{ catalog }, banned] = [this, this.banned(asked)];
+    if (catalog.rank(me) < RANK.owner) return [];
+    const left = (key: string) =>
+      this.unwithdrawn(key).filter(
+        (one) =>
+          (asked.isSync || asked.keys.has(one.issuer!)) &&
+          this.hasFallen(one) &&
+          !catalog.hasLeftSince(key, one.seq) &&
+          !this.hasRole(key, one.role),
+      );
+    const all = [...catalog.appGiven.keys()]
+      .filter((key) => !(banned.has(key) || this.isBanned(key) || catalog.isOwner(key)))
+      .map((key): [string, string] => [key, inOrder(left(key).map(({ role }) => role)).join()]);
+    const lists = inLists(all.filter(([, roles]) => roles));
+    return [...lists].map(([roles, keys]) => withdrawalOf(roles.split(",") as Role[], keys));
   }
 
   /**

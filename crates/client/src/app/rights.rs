@@ -159,6 +159,29 @@ impl Rights {
         banned
     }
 
+    /// The fallen roles of the keys that `asked` does not ban for them. Only a withdrawal ends the namespaces' copies, and
+    /// only an owner's counts.
+    fn spared(&self, me: &PublicKey, asked: &AppChange) -> Roles {
+        let (banned, mut spared) = (self.banned(asked), Roles::new());
+        let is_spared = |key: &&PublicKey| {
+            !(banned.contains_key(key) || self.is_banned(key) || self.catalog.policy.is_owner(key))
+        };
+        for key in
+            self.catalog.app_given.keys().filter(|_| self.catalog.rank(me) == Rank::Owner).filter(is_spared)
+        {
+            let is_left = |given: &&Given| {
+                (asked.is_sync || given.issuer.is_some_and(|issuer| asked.keys.contains(&issuer)))
+                    && self.has_fallen(given)
+                    && !self.catalog.has_left_since(key, given.seq)
+                    && self.standing(key).all(|one| one.role != given.role)
+            };
+            self.unwithdrawn(key)
+                .filter(is_left)
+                .for_each(|given| _ = spared.entry(*key).or_default().insert(given.role));
+        }
+        spared
+    }
+
     /// Whether a key has been an owner, or has had this role or a higher one by another grant, at any time since the
     /// entry `at` felled the role. A ban is for ever, so no later handover or withdrawal may bring one about.
     fn is_spared(&self, key: &PublicKey, role: Role, at: Seq) -> bool {
@@ -213,7 +236,8 @@ impl Rights {
         let Some(roles) = &asked.roles else {
             let bans = revocations(&self.catalog, self.unbanned(self.catalog.rank(me), asked));
             // A withdrawal is always new, since a namespace may have granted the key after the last.
-            let withdrawn = in_lists(asked.withdrawn.iter().map(|(key, roles)| (*key, roles.clone())));
+            let withdrawn = asked.withdrawn.iter().map(|(key, roles)| (*key, roles.clone()));
+            let withdrawn = in_lists(withdrawn.chain(self.spared(me, asked)));
             return bans
                 .into_iter()
                 .chain(withdrawn.map(|(roles, keys)| Change::withdraw(roles, keys)))

@@ -420,15 +420,15 @@ fn after_a_repeated_fall() -> World {
     for change in [Change::Resume { era: 1, open: false }, fall, Change::Resume { era: 1, open: true }] {
         world.change(CATALOG, new, change).unwrap();
     }
-    for (asked, bans) in [(AppChange::sync(), false), (AppChange::revoke(&[key(old)], true), true)] {
-        world.record(new, &asked).unwrap();
-        assert_eq!(world.policy(CATALOG).revoked_at(&bidder).is_some(), bans);
-    }
+    world.record(new, &AppChange::sync()).unwrap();
+    let rights = world.rights();
+    assert!(!rights.is_banned(&bidder) && rights.withdrawal(&bidder, Role::Writer).is_some());
+    assert_eq!(rights.unrecorded(&key(new), &AppChange::sync()), []);
     world
 }
 
 #[test]
-fn a_fall_that_a_resumption_has_repeated_bans_no_holder_until_that_is_asked_for() {
+fn a_fall_that_a_resumption_has_repeated_withdraws_its_roles_and_bans_no_holder() {
     after_a_repeated_fall();
 }
 

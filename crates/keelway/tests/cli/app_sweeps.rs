@@ -274,11 +274,13 @@ fn a_key_that_a_fall_has_spared_is_not_banned_after_a_handover_or_a_withdrawal()
     shell.ok(
         "keelway app grant house desk --role admin --key heir; keelway app grant house bidder --key heir",
     );
+    shell.ok("keelway ns create new --app house --key heir");
     shell.ok("keelway app revoke house dev --grants fall --ungranted --key heir");
     shell.ok("keelway app withdraw house desk --role admin --key heir");
     shell.ok(
         "keelway ns rotate house buyer --app --key heir; keelway revoke house cheat --ungranted --key buyer",
     );
+    assert!(!writes(&shell, "new", "desk"), "the role that fell is gone too");
     shell.ok("keelway app grant house desk heir --key buyer");
     assert_eq!(["desk", "heir", "bidder"].map(|key| writes(&shell, "lot", key)), [true; 3]);
 }
