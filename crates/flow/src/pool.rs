@@ -48,7 +48,7 @@ pub struct Pool<Sender> {
     /// How long the senders say that an answer takes them, with the queue here. It is zero unless they wait for credit.
     trip: Duration,
     round: Round,
-    /// Since when every batch has had a long queue.
+    /// Since when every batch has had a long queue at the receiver itself.
     long_since: Option<Duration>,
     /// The rounds in a row with hardly any queue.
     calm_rounds: u32,
@@ -106,9 +106,17 @@ impl<Sender: Eq + Hash> Pool<Sender> {
     }
 
     /// The batch is made. Its work had waited for `wait` on average, and for `queue` of that because there was no room.
-    pub fn end(&mut self, wait: Duration, queue: Duration, bounds: Bounds, now: Duration) {
+    /// It will wait `on_links` more in a queue that other traffic may have caused.
+    pub fn end(
+        &mut self,
+        (wait, queue): (Duration, Duration),
+        on_links: Duration,
+        bounds: Bounds,
+        now: Duration,
+    ) {
         let service = self.service + wait.saturating_sub(queue);
         self.long_since = (queue >= LONG_QUEUE).then(|| self.long_since.unwrap_or(now));
+        let queue = queue + on_links;
         // The first cut has none before it to wait for, and a slow receiver's round would take seconds.
         let is_urgent =
             self.bytes.is_none() && self.long_since.is_some_and(|since| since + LONG_QUEUE <= now);
@@ -219,7 +227,7 @@ mod tests {
             pool.begin(ms(scene.service_ms), ms(0), ms(now));
             batch.iter().for_each(|(_, sender)| pool.took(*sender, 1));
             let wait = ms(now - batch[0].0);
-            pool.end(wait, wait * u32::from(ready > scene.batch), BOUNDS, ms(now));
+            pool.end((wait, wait * u32::from(ready > scene.batch)), ms(0), BOUNDS, ms(now));
             answers
                 .extend(batch.iter().map(|(_, sender)| (now + scene.trip_ms, *sender, pool.credit(BOUNDS))));
             if counts {

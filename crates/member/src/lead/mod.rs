@@ -353,8 +353,7 @@ impl Lead {
     fn weigh_queue(&mut self, wait: Duration, host: &Host) {
         let is_full = self.queues.has_ready() || self.queues.has_aside();
         let queue = if is_full { wait } else { wait.mul_f64(self.queued_share) };
-        let on_links = self.links.queue;
-        self.pool.end(wait + on_links, queue + on_links, host.tuning.credit(), host.now.elapsed);
+        self.pool.end((wait, queue), self.links.queue, host.tuning.credit(), host.now.elapsed);
     }
 
     /// The members' frontends tell the gateways of all that is unanswered.
