@@ -76,5 +76,6 @@ The network model has this as `OnlyCommitsOfDataWait`. `decrees/commits.rs` has 
 
 - **A plan did not ask for a survivor's tail.** A node's holdings leave out what it does not know to be committed. So an earlier backup passed for its own, if it lacked only the last write. I saw that while adding the lost commit to the model.
   A plan now asks for that node's backup. My first rule asked without end in 2 of 2,000 restores, which stopped the recovery. A backup that can note no tail, or is under ten minutes old, now always satisfies it. `recover apply` still compares only holdings.
+- **A full backlog waited for a shared update.** Where the tuning made that backlog tiny, a catch-up went on only at each checkpoint. Restores 1202002656 and 1202003311 showed it. The default never comes near.
 - **The commit's timer was how a starved leader saw its own pauses.** A node sees a stall only if a deadline falls in it. A leader with steady batches now sets itself deadlines after its first stall.
 - **Two late echoes in a row passed for a full link.** On a path that had grown longer and jittered, credit was then cut for seconds in 5 of 12 seeds, with none of these changes. It now takes three, and none of the 12 does.

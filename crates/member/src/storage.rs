@@ -460,7 +460,8 @@ impl Storage {
             && self.notices.awaits_heads(now)
             && tuning.index_every < PATIENT_INDEX
             && rule("core.heads_share_the_commits_flush");
-        let is_early = self.dirty && (self.hurried || large || saves_flush);
+        let has_changes = self.dirty || (self.stale && rule("core.backlogs_end_the_wait_of_light_updates"));
+        let is_early = has_changes && (self.hurried || large || saves_flush);
         let is_due = self.update_at(tuning).is_some_and(|due| is_early || due <= now);
         if is_due && self.light_update_at(tuning).is_some_and(|due| due <= now) && !self.dirty {
             self.light_updates.spend(light_rate(tuning), now);

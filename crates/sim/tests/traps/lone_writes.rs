@@ -87,6 +87,20 @@ fn a_trickle_of_writes_shares_its_updates() {
 }
 
 #[test]
+fn no_write_waits_for_a_shared_update_however_small_the_indexs_backlog_may_be() {
+    const PROMPT: &str = "the writes are saved at their own pace";
+    needs("core.backlogs_end_the_wait_of_light_updates", PROMPT, || {
+        let mut plan = plan();
+        plan.tuning.index_backlog_entries = 4;
+        let mut stage = Stage::with(plan)?;
+        let began = stage.time();
+        (0..60).try_for_each(|_| stage.try_bid(A, "alone").and_then(|_| stage.run_for(ms(110))))?;
+        expect(stage.time() < began.plus_ms(8_000), PROMPT)?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_batch_with_no_new_entry_costs_each_member_one_flush() {
     needs("core.empty_commits_wait", "one flush", || {
         let mut stage = at_rest()?;
