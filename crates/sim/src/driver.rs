@@ -258,6 +258,9 @@ impl World {
         }
         self.rogue.overhear_peer(&bytes);
         self.transmit(socket, bytes, message.live());
+        if message.passes_others() && self.plan.stray > 0.0 {
+            self.hurry(socket);
+        }
     }
 
     /// Returns whether the node takes the connection. A peer's replaces its last, and ends those that it has

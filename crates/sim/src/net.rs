@@ -17,6 +17,8 @@ const LEAST_TIME_OUT: Duration = ms(200);
 const MOST_TIME_OUT: Duration = ms(10_000);
 /// The real driver waits at least this long before it dials again a peer that is down. Here the refusal takes as long.
 const REDIAL_WAIT: Duration = ms(5);
+/// A message that is so much later than a ping or a vote behind it is passed.
+const PASSED_AFTER: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Party {
@@ -138,6 +140,21 @@ impl World {
             }
         }
         self.post(socket, Packet::Bytes(bytes, live));
+    }
+
+    /// Has the message that was just sent pass those that have strayed, as an aside passes what waits for a real link.
+    pub(crate) fn hurry(&mut self, socket: Socket) {
+        let Some(end) = self.net.ends.get_mut(&socket.other()) else { return };
+        let Some(last) = end.incoming.pop_back() else { return };
+        let is_passed = |(due, packet): &&(Duration, Packet)| {
+            matches!(packet, Packet::Bytes(..)) && *due > last.0 + PASSED_AFTER
+        };
+        let at = end.incoming.len() - end.incoming.iter().rev().take_while(is_passed).count();
+        let (due, has_passed_all) = (last.0, at == 0 && !end.incoming.is_empty());
+        end.incoming.insert(at, last);
+        if has_passed_all {
+            self.after(due.saturating_sub(self.now), Event::Arrive(socket.other()));
+        }
     }
 
     /// Closes one end. What it has sent still arrives.
