@@ -14,16 +14,16 @@ WIRE = r"""
 #include <time.h>
 #include <unistd.h>
 #define HELD 16384
-static struct line { unsigned first, end; struct { double due; int to, len; unsigned char bytes[1504]; } held[HELD]; } lines[4];
+static struct line { unsigned first, end; struct { double due; int to, len; unsigned char bytes[1504]; } held[HELD]; } lines[8];
 static double now(void) { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec + t.tv_nsec / 1e9; }
 int main(int count, char **args) {
-    double delay = atof(args[1]), loss = 0, jitter = 0, mbit = 0, queue = 0, busy[4] = {0};
+    double delay = atof(args[1]), loss = 0, jitter = 0, mbit = 0, queue = 0, reorder = 0, busy[4] = {0};
     int sites = count - 2, mute = 0, deaf = 0;
     struct pollfd fds[5];
     for (int i = 0; i <= sites; i++) fds[i] = (struct pollfd){i < sites ? atoi(args[2 + i]) : 0, POLLIN};
     for (;;) {
         int is_empty = 1;
-        for (struct line *line = lines; line < lines + sites; is_empty &= line->first == line->end, line++)
+        for (struct line *line = lines; line < lines + 8; is_empty &= line->first == line->end, line++)
             for (; line->first != line->end && line->held[line->first % HELD].due <= now(); line->first++) {
                 __auto_type packet = &line->held[line->first % HELD];
                 (void)!write(fds[packet->to].fd, packet->bytes, packet->len);
@@ -32,10 +32,12 @@ int main(int count, char **args) {
         ppoll(fds, sites + 1, &pause, 0);
         char text[128] = {0};
         if (fds[sites].revents && (read(0, text, 127) <= 0 ||
-            sscanf(text, "%lf %d %d %lf %lf %lf", &loss, &mute, &deaf, &jitter, &mbit, &queue) != 6)) return 0;
+            sscanf(text, "%lf %d %d %lf %lf %lf %lf", &loss, &mute, &deaf, &jitter, &mbit, &queue, &reorder) != 7)) return 0;
         for (int from = 0; from < sites; from++) {
-            struct line *line = &lines[from];
-            for (int turn = 0; fds[from].revents && turn < 256 && line->end - line->first < HELD; turn++) {
+            for (int turn = 0; fds[from].revents && turn < 256; turn++) {
+                int is_passed = drand48() < reorder;
+                struct line *line = &lines[from + 4 * is_passed];
+                if (line->end - line->first == HELD) break;
                 __auto_type packet = &line->held[line->end % HELD];
                 if ((packet->len = read(fds[from].fd, packet->bytes, 1504)) < 20) break;
                 int to = packet->to = packet->bytes[18];
@@ -43,7 +45,7 @@ int main(int count, char **args) {
                 if (!from || !to) (void)!write(fds[to].fd, packet->bytes, packet->len);
                 else if (from != mute && to != deaf && drand48() >= loss && busy[from] <= now() + queue) {
                     busy[from] = (busy[from] > now() ? busy[from] : now()) + (mbit ? packet->len * 8e-6 / mbit : 0);
-                    packet->due = busy[from] + delay + jitter * drand48(), line->end++;
+                    packet->due = busy[from] + delay + jitter * drand48() + 0.01 * is_passed, line->end++;
                 }
             }
         }
@@ -91,9 +93,12 @@ class Sites:
         finally:
             self.enter(0)
 
-    def set(self, loss=0, cut=0, mute=0, deaf=0, jitter=0, mbit=0, queue=0):
-        """`cut`, `mute` and `deaf` name a site. Each uplink carries `mbit` behind a `queue` of so many seconds."""
-        self.wire.stdin.write(f"{loss} {mute or cut} {deaf or cut} {jitter} {mbit} {queue}\n".encode())
+    def set(self, loss=0, cut=0, mute=0, deaf=0, jitter=0, mbit=0, queue=0, reorder=0):
+        """`cut`, `mute` and `deaf` name a site. Each uplink carries `mbit` behind a `queue` of so many seconds.
+
+        The `jitter` keeps the packets' order, and a share of them, `reorder`, is held for 10 ms more.
+        """
+        self.wire.stdin.write(f"{loss} {mute or cut} {deaf or cut} {jitter} {mbit} {queue} {reorder}\n".encode())
 
     def connections(self, site):
         """The words that `ss` has for each connection between nodes that ends in this site."""

@@ -53,9 +53,9 @@ pub struct Path {
     pub unacknowledged_packets: usize,
     pub unsent_bytes: usize,
     pub packet_bytes: usize,
-    /// In all. They wrap.
+    /// In all. They wrap, and a packet that turns out to have been only late is no longer counted as lost.
     pub delivered_packets: u32,
-    pub resent_packets: u32,
+    pub lost_packets: u32,
     /// How many times in a row it has waited in vain for an acknowledgement.
     pub timeouts: u8,
     /// Since it last sent a packet, whether new or lost.
@@ -91,7 +91,7 @@ impl Path {
             unsent_bytes: info.tcpi_notsent_bytes as usize,
             packet_bytes: info.tcpi_snd_mss as usize,
             delivered_packets: info.tcpi_delivered,
-            resent_packets: info.tcpi_total_retrans,
+            lost_packets: info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups),
             timeouts: info.tcpi_retransmits,
             silence: Duration::from_millis(info.tcpi_last_data_sent.into()),
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
@@ -121,7 +121,7 @@ impl Path {
 
     /// The present round trip, unless a long queue makes that.
     pub fn usual_round_trip(&self) -> Duration {
-        self.round_trip.min(self.least_round_trip * 3 / 2).max(Self::LONG)
+        self.round_trip.min(self.least_round_trip * 3).max(Self::LONG)
     }
 
     /// Whether its last packets should have arrived. Only a timer finds that those are lost, after 200 ms or more.

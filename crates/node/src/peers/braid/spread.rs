@@ -6,7 +6,8 @@
 //! path that has room, and stays at a short queue on one that has none.
 //!
 //! That queue may still be too long, or be shared. Far more packets are then lost than any sound path loses. The
-//! strands heed that as one connection would: the allowance is cut, and comes back slowly at first.
+//! strands heed that as one connection would: the allowance is cut, and comes back slowly at first. From
+//! then on it is also used evenly over each round trip, since a burst alone may overflow a short queue.
 
 use crate::tcp::Path;
 use std::time::Duration;
@@ -15,8 +16,7 @@ use tokio::time::Instant;
 /// The allowance is so many times the most that a round trip has delivered.
 const GAIN: f64 = 1.5;
 /// That most counts for one to two of these periods, and the shortest round trip likewise.
-const RATE_PERIOD: Duration = Duration::from_secs(2);
-const ROUND_TRIP_PERIOD: Duration = Duration::from_secs(10);
+const PERIOD: Duration = Duration::from_secs(1);
 /// The path overflows once so many more packets have lately been lost than this share. A loss fades by a quarter in each
 /// round trip.
 const EXCESS_PACKETS: f64 = 5.0;
@@ -24,6 +24,10 @@ const RANDOM_LOSS: f64 = 0.03;
 /// What an overflow leaves of the allowance. It then grows by a packet for so much of the round trips' square.
 const LEFT: f64 = 0.7;
 const SQUARED_ROUNDS_PER_PACKET: f64 = 8.0;
+/// The losses of one overflow are found over so many round trips.
+const OVERFLOW_ROUNDS: f64 = 2.0;
+/// After an overflow, no more of the allowance than this is used at once.
+const BURST_SHARE: f64 = 0.125;
 /// A new strand takes about so many round trips to carry its first piece.
 const DIAL_ROUND_TRIPS: u32 = 4;
 /// A braid spreads its pieces for this long after its leading strand last lacked room.
@@ -37,8 +41,8 @@ struct Greatest {
 
 impl Greatest {
     /// Returns whether a period has begun.
-    fn note(&mut self, value: f64, period: Duration, now: Instant) -> bool {
-        let is_new = now >= self.began + period;
+    fn note(&mut self, value: f64, now: Instant) -> bool {
+        let is_new = now >= self.began + PERIOD;
         if is_new {
             (self.values, self.began) = ([value, self.values[0]], now);
         }
@@ -55,14 +59,14 @@ impl Greatest {
 #[derive(Clone, Copy, Default)]
 pub struct Packets {
     pub delivered: usize,
-    pub resent: usize,
+    pub lost: isize,
     pub flying: usize,
 }
 
 impl std::ops::AddAssign for Packets {
     fn add_assign(&mut self, other: Self) {
         self.delivered += other.delivered;
-        self.resent += other.resent;
+        self.lost += other.lost;
         self.flying += other.flying;
     }
 }
@@ -125,13 +129,16 @@ impl Spread {
         if self.is_waited_for && self.spare_packets > 0 && lead.is_full() && now >= self.asks_again_at {
             self.waited += now - since;
         }
-        self.round_trips_per_s.note(1.0 / lead.usual_round_trip().as_secs_f64(), ROUND_TRIP_PERIOD, now);
+        self.round_trips_per_s.note(1.0 / lead.usual_round_trip().as_secs_f64(), now);
         self.round.1 += packets;
         if now >= self.round.0 + self.round_trip() {
             self.end_round(now);
         }
         let allowed = self.ceiling().min(GAIN * self.most_packets());
-        self.spare_packets = (allowed as usize).saturating_sub(packets.flying);
+        let even = allowed * (now - since).div_duration_f64(self.round_trip());
+        let paced = (self.spare_packets as f64 + even).min(allowed * BURST_SHARE).max(even).ceil();
+        let most = if self.overflow.is_some() { paced as usize } else { usize::MAX };
+        self.spare_packets = (allowed as usize).saturating_sub(packets.flying).min(most);
         let asks = self.waited >= self.round_trip();
         if asks {
             (self.waited, self.asks_again_at) = (Duration::ZERO, now + DIAL_ROUND_TRIPS * self.round_trip());
@@ -141,13 +148,15 @@ impl Spread {
 
     fn end_round(&mut self, now: Instant) {
         let (began, round) = std::mem::replace(&mut self.round, (now, Packets::default()));
-        let (delivered, lost) = (round.delivered as f64, round.resent as f64);
-        if self.packets_per_s.note(delivered / (now - began).as_secs_f64(), RATE_PERIOD, now) {
+        let (delivered, lost) = (round.delivered as f64, round.lost as f64);
+        if self.packets_per_s.note(delivered / (now - began).as_secs_f64(), now) {
             self.waited = Duration::ZERO;
         }
         self.excess_packets = (0.75 * self.excess_packets + lost - RANDOM_LOSS * delivered).max(0.0);
         self.overflow.iter_mut().for_each(|(_, rounds)| *rounds += 1.0);
-        if self.excess_packets >= EXCESS_PACKETS {
+        if self.overflow.is_some_and(|(_, rounds)| rounds <= OVERFLOW_ROUNDS) {
+            self.excess_packets = 0.0;
+        } else if self.excess_packets >= EXCESS_PACKETS {
             self.overflow = Some((LEFT * self.most_packets().min(self.ceiling()), 0.0));
             self.excess_packets = 0.0;
         }
@@ -183,7 +192,7 @@ mod tests {
             let kept = (0..sent).filter(|_| !random.random_bool(loss)).count().min(capacity * 3 / 2 - queued);
             let delivered = (queued + kept).min(capacity);
             (flying, queued, now) = (queued + sent, queued + kept - delivered, now + ROUND_TRIP);
-            if spread.look(&path, Packets { delivered, resent: sent - kept, flying }, now) {
+            if spread.look(&path, Packets { delivered, lost: (sent - kept) as isize, flying }, now) {
                 strands = MOST_STRANDS.min(2 * strands);
             }
             flying = flying.min(spread.ceiling() as usize);

@@ -106,7 +106,7 @@ impl<C: Carrier> Strand<C> {
         self.room_bytes = room_packets * self.path.packet_bytes;
         Packets {
             delivered: self.path.delivered_packets.wrapping_sub(before.delivered_packets) as usize,
-            resent: self.path.resent_packets.wrapping_sub(before.resent_packets) as usize,
+            lost: self.path.lost_packets.wrapping_sub(before.lost_packets).cast_signed() as isize,
             flying: self.path.flying_packets,
         }
     }

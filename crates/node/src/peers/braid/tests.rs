@@ -174,7 +174,7 @@ const FULL: Path = Path {
     unsent_bytes: 0,
     packet_bytes: 1_448,
     delivered_packets: 0,
-    resent_packets: 0,
+    lost_packets: 0,
     timeouts: 0,
     silence: Duration::ZERO,
     round_trip: Duration::from_millis(31),
@@ -254,7 +254,10 @@ async fn only_a_long_path_that_would_carry_more_gets_more_strands() {
     let short = Duration::from_micros(90);
     let others = [
         (Path { flying_packets: 0, unsent_bytes: 9_000, ..FULL }, 1),
-        (Path { window_packets: 80, flying_packets: 80, round_trip: Duration::from_millis(80), ..FULL }, 1),
+        (
+            Path { window_packets: 160, flying_packets: 160, round_trip: Duration::from_millis(160), ..FULL },
+            1,
+        ),
         (Path { round_trip: short, least_round_trip: short, ..FULL }, 400),
     ];
     assert_eq!(wanted(FULL, 1).await, 1);
