@@ -25,7 +25,7 @@ Both ends of each link between nodes ask for that room as it opens (`node/tcp.rs
 `SO_RCVBUF` cannot do it: without privileges it is capped at about 200 KiB, and it ends the buffer's growth. Raising the low-water mark for a moment has neither fault.
 Clients' connections are left as they are. With a round trip of 1 ms, six runs had a first second of 1 to 2 ms without the room.
 
-## The congestion control stays the operator's
+## The congestion control
 
 | p99 in ms after the first 4 s, three runs each | BBR | CUBIC |
 |---|---|---|
@@ -33,4 +33,4 @@ Clients' connections are left as they are. With a round trip of 1 ms, six runs h
 | Packets of 9,000 bytes, one in 1,000 lost | 127, 155, 163 | 292, 1,353, 1,887 |
 
 BBR holds a connection to four packets for 200 ms every 10 s, to measure its round trip. With ordinary packets that delayed batches by up to 260 ms, and with the largest by about 25. It also finds a doubled rate late.
-CUBIC has neither pause, but cannot carry an auction over a link that loses packets. Neither is right for all, and a program without privileges may not be allowed to choose. So the node leaves it alone, and [adds connections](braids.md) where packets are lost.
+CUBIC has neither pause, but cannot carry an auction over a link that loses packets. Neither is right for all, and a program without privileges may not be allowed to choose. So a busy link's first connection leaves BBR, and the node [adds connections](braids.md) where that one is not enough. Those ask for BBR, and do without it if the host refuses. A quiet or short link is left alone.

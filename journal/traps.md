@@ -97,6 +97,7 @@ The other files in that folder hold scripts of the same form for self-repair, ov
 | | A gateway that cannot reach the leader goes through a member | `core.doubt_ends` | Its writes wait |
 | | A lost bundle is asked again | `core.lost_manifests_reset_the_frontend` | Its clients must time out |
 | | Readers leave a leader whose link is full, and not one whose committee is slow | `core.strained_leaders_shed_readers`, `core.echoes_show_a_full_link` | Batches wait behind pages; gateways move for nothing |
+| `members.rs` | A member that returns from a cut serves nobody until it is level | `core.members_serve_once_level`, `core.returning_members_ask_any_leader` | Its site's bids wait for it |
 | `returns.rs` | A reader whose gateway dies gets its gap with its next grant | `gateway.readers_return_to_their_cursor` | It waits for a disk and a majority |
 | | It gets nothing that was trimmed before it asked | `gateway.returns_stop_at_a_trim`, `gateway.returns_are_judged_afresh` | It gets trimmed entries |
 | `trailing.rs` | Readers wait at most a quarter longer than writers, and 20 ms | `core.windows_start_ample`, `gateway.streams_resume_at_their_cursor`, `feed.heavy_pages_are_relayed`, `gateway.streams_keep_their_order`, `core.backlogs_come_from_memory` | They trail, or have gaps to fill |

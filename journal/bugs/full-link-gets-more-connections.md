@@ -7,5 +7,5 @@ A model that tested the first [braids](../braids.md) found it, before any releas
 
 A path counted as full only if its round trip had doubled, which a short queue cannot cause. So each overflow doubled the strands, their windows shrank to a few packets, and losses ended in time-outs.
 
-Strands now double on trial, and a path with small windows gets none. The script passed eight runs of eight. `a_thin_path_gets_no_trial` and the other tests of `width.rs` cover the rules.
-The cost is that heavy random loss gets no trial either. The braid's page has each rule's figures.
+Further strands now carry only a little more than the path has lately delivered, and heavy losses cut that. `a_thin_path_gets_few_strands_and_loses_little` and the other tests of `spread.rs` cover the rules.
+A thin link still gets a few strands. The braid's page has each rule's figures.

@@ -7,7 +7,19 @@ A model that tested 0.6.0 cut one site off in silence. Its readers were level on
 
 The first cause was the kernel's back-off. No link had ended, so each connection waited for its next retransmission, whose gap had doubled to 7.4 s.
 A [braid](../braids.md) whose connections are stuck now keeps dialling, and goes on over the first that gets through. The link does not end, so no election starts.
-In the script the site saved again 0.9 s after the heal, and its readers were level at 2.0 s. `a_braid_that_is_cut_asks_for_a_strand_and_goes_on_as_that_gets_through` covers the rule.
+In the script the site saved again 0.9 s after the heal, and its readers were level at 2.0 s. `a_braid_that_is_cut_keeps_asking_for_a_strand_and_goes_on_as_that_gets_through` covers the rule.
 
-Three further causes grow with the load, and are not changed. The site's members offer to serve while they replay what they missed. The writers' backlog comes at once. A reader has only eight fills out.
-The script's `--full` shows them, and no run on separate machines has been made since.
+The second cause was that the site's members offered to serve as soon as they heard their leader. Their gateways' whole backlog then went through members that could answer nothing for seconds. After 2 s those dropped it, and it was all sent again.
+A follower now begins to serve only once it has checked all but 16 of the batches that its leader says are committed. After a cut it first hears what was sent long ago, so one that has had no leader for a second asks its new leader first, and the answer comes behind all that.
+`a_member_that_returns_from_a_cut_serves_nobody_until_it_is_level` covers both rules. With 12 nodes at 20,000 bids a second on a crowded host, gateways sent 108,000 requests again after a heal, and 14 with the rules. The run before also had leaders that handed over for their pauses, which may account for some.
+The cost is one round trip before a member serves after a long time without a leader, and that a healed site's load lies on the other sites' members until its own are level.
+
+A dial that began during a cut waited for the kernel's doubling gaps too. A fresh dial now joins it every 2 s.
+
+## What is left
+
+In the simulator, with 8 MB/s, links of 200 MB/s and no cost for signatures, a healed site's writers were level after 1.75 s and its five readers after 3.0 s. No bid elsewhere waited over 0.7 s. So eight fills at a time are not what holds a reader back, and they are unchanged.
+On 15 machines, before these rules, a late reader passed through the log at about ten times the live rate. It was late because it began late.
+
+A site's 400,000 missed bids are 80 MB for each of its members, which check every signature, and again for each gateway that has a reader, since those that are behind share no relay. One member that served all the late readers sent 213 MB/s.
+The writers' backlog still comes at once, and shares the leader's [credit](../credit.md) with fresh bids. The script's `--full` was not passed on a crowded host.
