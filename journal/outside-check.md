@@ -202,3 +202,7 @@ The proxy still keeps idle connections for ever, so 4,096 of them shut out a hea
 - Twenty-five rules lost their switches or were deleted. The scripts that remain demand what they did, but nothing shows any more that they would notice. All of those rules guarded speed, fairness or the old pins.
 - Two scripts in `uplinks.rs` had been given other workloads, so that a rule would matter. They now also run as they were.
 - The restores' operators vouched after any change of a key, which could have hidden a stall. They now vouch only while a former key still has a seat or an address.
+
+## Links that lose packets
+
+The proxies end each connection, so the nodes' kernels never saw a loss, a distance or a cut, and no [braid](braids.md) ever had a second strand. With `--lossy` the links carry packets instead.

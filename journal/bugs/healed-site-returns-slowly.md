@@ -16,6 +16,18 @@ The cost is one round trip before a member serves after a long time without a le
 
 A dial that began during a cut waited for the kernel's doubling gaps too. A fresh dial now joins it every 2 s.
 
+## At full size
+
+On 15 machines with 1,200 nodes and 40,000 bids a second, each site in turn was cut off for 10 s. Each row is one run, in seconds, and other changes lie between the rows.
+
+| | Its writers are level after | Its readers | The longest wait of a bid elsewhere |
+|---|---|---|---|
+| 0.6.0 | | 13 to 23 | 8 |
+| Braids that dial every 2 s | 5 to 9 | 8.5, 10 and over 15 | 3.4 |
+| **Dials every 250 ms, and members that serve once level** | **2, 1.7 and 2.7** | **3.5, 5.5 and 4.9** | **0.9, 0.9 and 1.6** |
+
+The aim was 5 s for readers and 1.5 s elsewhere, and one heal missed each. A reader elsewhere once waited 3.1 s.
+
 ## What is left
 
 In the simulator, with 8 MB/s, links of 200 MB/s and no cost for signatures, a healed site's writers were level after 1.75 s and its five readers after 3.0 s. No bid elsewhere waited over 0.7 s. So eight fills at a time are not what holds a reader back, and they are unchanged.
