@@ -23,7 +23,6 @@ pub use pieces::StrandId;
 pub use strand::Carrier;
 pub use strands::MOST_STRANDS;
 
-use crate::tcp::Control;
 use crate::tick::Tick;
 use bytes::Bytes;
 use pieces::{Breach, Heard, PIECE_BYTES, Pieces};
@@ -62,7 +61,6 @@ pub struct Braid<C> {
     review_at: Option<Instant>,
     /// Waits for room in the window, or in a strand.
     writer: Option<Waker>,
-    has_been_busy: bool,
 }
 
 impl<C: Carrier> Braid<C> {
@@ -81,7 +79,6 @@ impl<C: Carrier> Braid<C> {
             unheard: None,
             review_at: None,
             writer: None,
-            has_been_busy: false,
         }
     }
 
@@ -151,6 +148,7 @@ impl<C: Carrier> Braid<C> {
                 self.pieces.find_late(strand.id, strand.path.unsettled_bytes());
             }
         }
+        self.strands.steady_lead();
         let lead = self.strands.lead().map(|lead| self.strands[lead].path).unwrap_or_default();
         if spread.look(&lead, packets, now) && self.is_reached() {
             self.wanted = self.strands.len().min(MOST_STRANDS.saturating_sub(self.strands.len()));
@@ -176,6 +174,10 @@ impl<C: Carrier> Braid<C> {
         }
         if let Some(why) = &self.strands.end {
             return Err(io::Error::new(why.kind(), why.to_string()));
+        }
+        if let Some(spread) = self.spread.as_mut().filter(|_| self.writer.is_some()) {
+            // A write that waited for the window of pieces now waits for a strand, whose room only a look finds.
+            spread.is_waited_for = self.pieces.has_room();
         }
         if self.writer.is_some() && self.may_write() {
             self.writer.take().into_iter().for_each(Waker::wake);
@@ -279,10 +281,8 @@ impl<C: Carrier> Braid<C> {
         let Some(lead) = self.strands.lead().filter(|_| self.unlooked_bytes >= LOOK_BYTES) else { return };
         self.unlooked_bytes = 0;
         self.strands.iter_mut().for_each(|strand| _ = strand.look(now));
+        self.strands.steady_lead();
         let lead = &self.strands[lead];
-        if lead.path.is_long() && !std::mem::replace(&mut self.has_been_busy, true) {
-            lead.carrier.prefer(Control::Steady);
-        }
         if lead.path.is_long() && lead.room_bytes() < len {
             self.spread = Some(Box::new(Spread::new(&lead.path, now)));
         }

@@ -25,6 +25,8 @@ pub(super) struct Strands<C> {
     /// Why the braid has ended.
     pub end: Option<io::Error>,
     is_urgent: bool,
+    /// The last that was asked to be steady.
+    steadied: Option<StrandId>,
 }
 
 impl<C> Deref for Strands<C> {
@@ -43,7 +45,7 @@ impl<C> DerefMut for Strands<C> {
 
 impl<C: Carrier> Strands<C> {
     pub fn new(first: Strand<C>) -> Self {
-        Self { all: vec![first], closed: Vec::new(), end: None, is_urgent: false }
+        Self { all: vec![first], closed: Vec::new(), end: None, is_urgent: false, steadied: None }
     }
 
     /// Returns the new strand, unless it is not wanted.
@@ -67,6 +69,15 @@ impl<C: Carrier> Strands<C> {
     /// The one that takes all the pieces for which it has room.
     pub fn lead(&self) -> Option<usize> {
         self.iter().position(|strand| strand.is_proven)
+    }
+
+    /// The braid is busy, and its leading strand has just been looked at. That may be one that has replaced the first.
+    pub fn steady_lead(&mut self) {
+        if let Some(lead) = self.lead().map(|lead| &self.all[lead]).filter(|lead| lead.path.is_long())
+            && self.steadied.replace(lead.id) != Some(lead.id)
+        {
+            lead.carrier.prefer(Control::Steady);
+        }
     }
 
     /// The one for notices and asides, and for a closed strand's pieces.

@@ -1,7 +1,7 @@
 use super::pieces::WINDOW_BYTES;
 use super::strands::UNUSED_FOR;
 use super::*;
-use crate::tcp::Path;
+use crate::tcp::{Control, Path};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
 use std::pin::Pin;
@@ -304,6 +304,34 @@ async fn the_last_pieces_of_a_strand_that_stalls_go_again_on_another() {
         pair.wait(Duration::from_millis(10)).await;
         assert_eq!((pair.is_level(), pair.strands()), (is_level, [3, 3]));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_strand_that_replaces_the_first_is_made_steady() {
+    let mut pair = widened().await;
+    pair.pipes[0][1].lock().is_closed = true;
+    pair.settle();
+    pair.wait(Duration::from_millis(2)).await;
+    pair.write(0, b"a batch");
+    assert_eq!(pair.pipes[1][0].lock().controls, [Control::Tolerant, Control::Steady]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_waited_for_the_window_goes_on_once_its_strand_has_room() {
+    let mut pair = strained(FULL, 0).await;
+    let wide = Path { window_packets: 100_000, ..FULL };
+    pair.pipes[0][0].lock().path = wide;
+    pair.wait(Duration::from_millis(2)).await;
+    assert_eq!(pair.write(0, &vec![7; 2 * WINDOW_BYTES]).div_ceil(1 << 20), 4);
+    tokio::time::advance(Duration::from_millis(2)).await;
+    assert_eq!(pair.write(0, b"more"), 0);
+    pair.pipes[0][0].lock().path = FULL;
+    pair.settle();
+    pair.wait(DIAL_FOR).await;
+    assert!(pair.is_level() && pair.ends[0].writer.is_some());
+    pair.pipes[0][0].lock().path = wide;
+    pair.wait(Duration::from_millis(2)).await;
+    assert!(pair.ends[0].writer.is_none());
 }
 
 #[tokio::test(start_paused = true)]
