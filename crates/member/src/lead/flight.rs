@@ -94,7 +94,7 @@ impl Lead {
         // A follower that makes its own certificate saves a hop, and costs a manifest and a signature for each member.
         let is_lone = pace_us.is_none()
             && latest.is_none()
-            && self.flights.is_empty()
+            && (self.flights.is_empty() || host.nodes.len() >= host.tuning.crowd_nodes)
             && self.pacing.are_batches_rare(host.now.elapsed)
             && answers.followers_have_only_writers()
             && rule("core.lone_writes_take_the_leaders_certificate");

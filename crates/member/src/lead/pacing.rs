@@ -16,7 +16,7 @@ const LARGE_BATCH_DIVISOR: usize = 2;
 const SENDS_PER_FLIGHT: u32 = 10;
 /// A shorter wait would cost more in timers than it saves in packets.
 const LEAST_PACE: Duration = Duration::from_micros(250);
-const RARE_BATCHES: Rate = Rate::new(64, 16);
+const RARE_BATCHES: Rate = Rate::new(32, 16);
 
 fn is_large(ready_bytes: usize, tuning: &Tuning) -> bool {
     ready_bytes >= tuning.batch_bytes / LARGE_BATCH_DIVISOR
