@@ -61,6 +61,20 @@ A power cut can take a commit that is not flushed. The batch is then that member
 The network model has this as `OnlyCommitsOfDataWait`. `decrees/commits.rs` has a script for each of the first five rows. The simulated disk tears plain writes at a power cut, so every storm and restore meets them: 2,467 of 3,000 storms made one.
 `power-cut-takes-lone-writes-commit` shows it on real processes, by overwriting all that follows a survivor's last flush.
 
+## Do checkpoints cause the auction's slow flushes?
+
+A follower's flush had taken 66 to 131 ms at the p99 in the spike. A patched build logged each operation on a file, and how long its thread had waited for a processor.
+It ran once, with five members and 40,000 bids a second for 30 s, on four cores of a host whose load was over 100. It has not run on separate machines.
+
+| One member's flushes | Count | p99, ms | Over 8 ms |
+|---|--:|--:|--:|
+| All | 2,066 | 24.7 | 212 |
+| Those that began over 4 ms after the start of any member's checkpoint, merge, new segment, reservation or removal | 1,832 | 23.2 | 167 |
+| Those that began with its own reservation of space | 89 | 37.5 | 23 |
+
+The slow ones took 3,232 ms together, of which 2,280 were a wait for a processor. **So on that host the tail is the processors', and not our own work on the disk.** A flush sleeps three times, and waits for a processor after each.
+The flushes that reserve space are slow more often, but a large flush is also likelier to be one of those, and the reservation itself took 3 ms at the p99. I changed nothing for this.
+
 ## Options that were not kept
 
 | Option | Verdict |
