@@ -43,11 +43,11 @@ Simulated runs offer about 1.6 times a committee's 850 writes a second for 5 s (
 | Refusals free no credit | 400 bids through a follower with room for 8: refusals, and clients' requests | 624, 1,114 | 86, 403 |
 | Brakes ease by the clock | A backlog of 5,000 with no answer for 2 s after refusals have ended | 4 in each 100 ms | All leave |
 
-These ran on the 15 machines, once each unless the row says so. Other tenants took 16 to 19 cores in the overload's runs.
+These ran once each on the 15 machines, and the last also had other changes of this release. Other tenants took 16 to 19 cores in the overload's runs.
 
 | Build | Uneven seconds of receipts | Longest wait in s | Never answered | Saved a second at most |
 |---|--:|--:|--:|--:|
-| Before | 38 of 50 | 30 | 16,061 | About 130,000 |
+| Before | 38 of 50 | 30 | 16,061 | Under 200,000 |
 | Shares, oldest first, 32 MiB and 48 batches | 24 of 50 | 30 | 142,455 | 200,000, and 120,000 once it was offered more |
 | And answer times, the early cut and the brakes | **0 of 55** | 8.7 | 0 | About 215,000 |
 
@@ -61,7 +61,7 @@ Full batches may now be 48. With that, the larger pool and shares, the spike's f
 
 ## What failed
 
-- **A larger pool alone** made a starved leader worse. Its first cut waited for a round of two flights and the queue, which grew meanwhile, until writes were shed and the leader was deposed.
+- **The larger pool, without the early cut,** made a starved leader worse. Its first cut waited for a round of two flights and the queue, which grew meanwhile, until writes were shed and the leader was deposed.
 - **Shares that followed the pool at once.** The pool grows with what batches take, and ordinary credit is slowed by riding on receipts. A new leader's shares grew twentyfold before its first answer. They now double once in a flight at most.
 - **Echoes that count only once they are back.** A queue of 3 s was seen 3 s late, and a follower behind a stalled link kept its last quick echo. One that is out for 500 ms now counts.
 - **The early cut for a queue on a link.** Readers had caused that queue, and the writers were cut before the readers gave way.

@@ -178,3 +178,23 @@ fn a_far_gateway_alone_fills_its_committee() {
         overload.waits_alike()
     });
 }
+
+#[test]
+fn claims_and_shares_wait_for_version_13() {
+    for (old_nodes, expected) in [(vec![], 4), (vec![G], 0)] {
+        holds(|| {
+            let mut plan = busy(Plan { old_nodes: old_nodes.clone(), ..plan() }.near(B, [D]));
+            (plan.tuning.first_credit_bytes, plan.flush) = (4 * 512, ms(100));
+            let mut stage = Stage::with(plan)?;
+            let user = stage.via(D);
+            stage.take_letters();
+            let bids = flood(&mut stage, user, 200);
+            crate::overload::outcomes(&mut stage, bids)?;
+            let letters = stage.take_letters();
+            let is_sent = |kind: &&&str| letters.iter().any(|letter| letter.kind == **kind);
+            let sent = ["Claims", "Claimed", "Shared", "Shares"].iter().filter(is_sent).count();
+            expect(sent == expected, "they are sent only once every node can read them")?;
+            stage.end()
+        });
+    }
+}
