@@ -313,11 +313,6 @@ impl Liveness {
         });
     }
 
-    /// Whether it has lately sent a batch or been sent a request.
-    pub(crate) fn is_at_work(&self, key: &PublicKey, now: Duration) -> bool {
-        self.peers.get(key).is_some_and(|peer| now < peer.open_until)
-    }
-
     /// How long a watched peer has been a suspect, if it is one.
     pub fn suspected_for(&self, key: &PublicKey, now: Duration) -> Option<Duration> {
         Some(now.saturating_sub(self.peers.get(key).filter(|peer| peer.watchers > 0)?.suspected_at?))

@@ -23,7 +23,7 @@ const LONG_DELAY: Duration = Duration::from_millis(25);
 const HELD_UP: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(1)];
 
 /// A node sees a stall only if a deadline falls in it. One whose word on that is wanted sets itself deadlines for this long.
-pub(crate) const WATCHFUL_FOR: Duration = Duration::from_secs(1);
+const WATCHFUL_FOR: Duration = Duration::from_secs(1);
 
 /// For how long delays have filled over a third of the time: it rises while one lasts, and falls half as fast between them.
 #[derive(Clone, Copy, Default)]
@@ -124,13 +124,6 @@ pub struct Strain {
 impl Strain {
     pub fn sleeps(&mut self, now: Duration, deadline: Option<Duration>) {
         self.due = deadline.map(|deadline| deadline.max(now));
-    }
-
-    /// A leader wants to know whether this node is held up too.
-    pub(crate) fn be_watchful(&mut self, now: Duration) {
-        if rule("core.questioned_nodes_watch_for_stalls") {
-            self.watchful_until = now + WATCHFUL_FOR;
-        }
     }
 
     pub fn deadline(&self, now: Duration) -> Option<Duration> {

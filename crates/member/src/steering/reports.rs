@@ -7,7 +7,6 @@ use super::is_shared;
 use crate::Repair;
 use crate::committees::Committees;
 use crate::host::{Host, Outbox};
-use crate::link::strain::WATCHFUL_FOR;
 pub use crate::messages::notes::Report;
 pub(crate) use crate::messages::notes::Troubles;
 use crate::messages::peer::Message;
@@ -118,12 +117,7 @@ pub fn answer(asker: PublicKey, committees: &Committees, host: &mut Host) {
     host.clocks.tell_in_passing(asker, host.now, &mut host.out);
     host.out.send(asker, Message::Report(report));
     host.steering.reports.warned.extend(report.is_nearly_full.then_some(asker));
-    let now = host.now.elapsed;
-    let last = std::mem::replace(&mut host.steering.reports.nodes.entry(asker).or_default().met_at, now);
-    // A leader that asks so often between its batches suspects itself, and must learn if this node is no better.
-    if now < last + WATCHFUL_FOR && host.link.liveness.is_at_work(&asker, now) {
-        host.link.strain.be_watchful(now);
-    }
+    host.steering.reports.nodes.entry(asker).or_default().met_at = host.now.elapsed;
 }
 
 /// Tells a leader that sends entries, or a candidate, that this node is nearly full.

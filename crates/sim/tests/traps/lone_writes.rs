@@ -168,6 +168,27 @@ fn members_whose_own_flushes_are_slow_do_not_ping_for_a_batch() {
 }
 
 #[test]
+fn the_notice_of_a_lone_write_waits_for_no_timer() {
+    needs("raft.lone_commits_go_at_once", "with the receipt", || {
+        let mut stage = at_rest()?;
+        stage.bid(A, "alone")?;
+        expect(sent(&mut stage, &["Committed"]) == 4, "the notices leave with the receipt")
+    });
+}
+
+#[test]
+fn a_follower_whose_notice_is_lost_asks_for_it() {
+    needs("raft.followers_ask_for_overdue_commits", "every member", || {
+        let mut stage = at_rest()?;
+        stage.unnoticed(|stage| stage.bid(A, "alone"))?;
+        stage.run_for(ms(500))?;
+        let knows = |node| stage.replica(node, root()).is_some_and(|one| one.commit == one.last_index);
+        expect(MEMBERS.into_iter().all(knows), "every member learns of the commit")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_first_write_under_a_leader_is_followed_by_no_ping() {
     holds(|| {
         let mut stage = at_rest()?;

@@ -47,6 +47,26 @@ fn a_new_network_starts_at_the_latest_version() {
 }
 
 #[test]
+fn joined_messages_wait_for_the_raise() {
+    needs("core.joined_messages_wait_for_the_version", "the older release", || {
+        let mut stage = rolled()?;
+        let joins = |stage: &mut Stage| {
+            stage.take_letters();
+            stage.bid(A, "alone")?;
+            stage.run_for(ms(1_000))?;
+            let letters = stage.take_letters();
+            Ok::<_, Failure>(["Acked", "Committed"].map(|kind| letters.iter().any(|one| one.kind == kind)))
+        };
+        expect(joins(&mut stage)? == [false; 2], "the older release can read every message")?;
+        stage.install_on(&[G], NEW)?;
+        stage.raise(A)?;
+        stage.run_for(ms(15_000))?;
+        expect(joins(&mut stage)? == [true; 2], "both kinds are used after the raise")?;
+        stage.end()
+    });
+}
+
+#[test]
 fn nodes_can_go_back_until_the_stewards_raise_the_version() {
     holds(|| {
         let mut stage = rolled()?;
