@@ -20,11 +20,12 @@ pub(crate) struct Denied<M> {
     pub ballot: Ballot,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 enum Owed {
     Nothing,
     Ack,
-    Miss { prev_index: Index, prev_term: Term },
+    /// With the entry that the append followed. It is rare, and every idle replica has room for this.
+    Miss(Box<(Index, Term)>),
 }
 
 #[derive(Clone, Debug)]
@@ -216,7 +217,7 @@ impl<M: Member> Raft<M> {
         // What is before the base is committed, so every later leader has the same. An empty replica matches nothing.
         if prev_index >= base && self.log.term(prev_index) != Some(prev_term) || prev_index == 0 && base == 0
         {
-            return self.owe(Owed::Miss { prev_index, prev_term });
+            return self.owe(Owed::Miss(Box::new((prev_index, prev_term))));
         }
         self.set_adrift(false);
         let (mut held, sent) = (prev_index, prev_index + entries.len() as Index);
@@ -274,8 +275,9 @@ impl<M: Member> Raft<M> {
     pub(crate) fn answer_leader(&mut self) {
         let (term, standing, acked) = (self.vote.term, self.standing(), self.acked());
         let Role::Follower(follower) = &mut self.role else { return };
-        let message = match follower.owed {
-            Owed::Miss { prev_index, prev_term } => {
+        let message = match &follower.owed {
+            Owed::Miss(missed) => {
+                let (prev_index, prev_term) = **missed;
                 let hint = self.log.last_at_most(prev_index.saturating_sub(1), prev_term);
                 let hint_index = hint.unwrap_or(self.log.base_index());
                 let hint_term = self.log.term(hint_index).unwrap_or(0);
