@@ -49,7 +49,7 @@ The machines vary too much for runs in turn to show a tenth. So the nodes of eve
 | Turns a second | 119 | 83 | 61 | 95 |
 
 A message that shares its wake-up still costs about two thirds of a lone one, since its link and its committee are as cold. A doze of 10 ms gains nothing on paper at 75 messages a second, since half of them end with nothing to read.
-DOZE_TRIAL
+Longer dozes, of 200 waits and up to 120 ms, took turns with these beside the auction. Its p99 was 447, 513 and 912 ms against 4,535, 778 and 484, on 2.4 fewer cores, and a quiet write took 131 ms in place of 88. Those ranges overlap, and beside 20,000 a second nothing changed, so the shorter stay.
 
 **The price** is up to one doze at each of a quiet write's four hops, while the host is full. The kernel's count does not know who fills the host, so a node also dozes beside other programs.
 
