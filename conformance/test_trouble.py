@@ -171,6 +171,7 @@ def test_an_entry_that_was_given_up_reaches_no_later_sink_until_a_seek(
     client.call("set", dead, settings={"max_payload": 9000})
     taken = work(client, house, reject="other", dead_letter=dead)
     assert (taken["entries"], [one["seq"] for one in taken["notices"]]) == ([f"{lot}:3"], [2])
+    assert [letter["error"] for letter in letters(network, dead)] == ["it is bad"]
 
     client.call("set", dead, settings={"max_payload": 1})
     fill(client, lot, [b"bad"])

@@ -12,6 +12,6 @@ Nothing recorded that the group had given an entry up. A worker now saves a note
 | Ask for a letter before giving any entry | A round trip for every entry |
 | Read the letters at each claim | It needs the right to read them, and an uncommitted letter may lie behind any number of others |
 
-It costs one more record for each letter. While no letter can be written, the entry now waits for that, where a follow used to try the sink again. A letter that a successor writes first cannot quote the sink's error. Workers with different keys can still write a letter each, since a name belongs to its key.
+It costs two more entries of that log for each letter. While no letter can be written, the entry now waits for that, where a follow used to try the sink again. The other entry has the sink's error, for a successor's letter. The first version lacked it, which the settling example's test caught. Workers with different keys can still write a letter each, since a name belongs to its key.
 
 The test is `test_an_entry_that_was_given_up_reaches_no_later_sink_until_a_seek`, in each language.

@@ -2,8 +2,9 @@
 
 use super::{GroupError, ledger::Ledger, record::Record};
 use crate::{client::Client, reader::Reader};
-use keelway_format::{Change, Entry, Time};
+use keelway_format::{Change, Entry, NsId, Time};
 use keelway_protocol::{Batch, Read, ReadError, Start, resumption};
+use std::collections::HashMap;
 
 /// The log is cut back to a snapshot once it is this large, and twice as large as that.
 const SNAPSHOT_AFTER_BYTES: usize = 1 << 20;
@@ -16,12 +17,19 @@ pub(super) struct Log {
     pub ledger: Ledger,
     /// The latest log time that it has seen.
     pub time: Time,
+    /// The error for which the group last gave something up in each namespace.
+    pub causes: HashMap<NsId, String>,
     reader: Reader,
     bytes_since_snapshot: usize,
 }
 
 fn record_of(entry: &Entry) -> Option<Record> {
     Record::parse(entry.write.payload()?)
+}
+
+fn cause_in(entry: &Entry) -> Option<(NsId, String)> {
+    let super::memos::Cause { ns, error } = serde_json::from_slice(entry.write.payload()?).ok()?;
+    Some((ns.parse().ok()?, error))
 }
 
 impl Log {
@@ -45,6 +53,7 @@ impl Log {
         let mut log = Self {
             ledger: Ledger::default(),
             time: reader.head().item.time,
+            causes: HashMap::new(),
             reader,
             bytes_since_snapshot: 0,
         };
@@ -83,6 +92,7 @@ impl Log {
     pub fn take(&mut self, entries: &[Entry]) {
         for entry in entries {
             let record = record_of(entry);
+            self.causes.extend(record.is_none().then(|| cause_in(entry)).flatten());
             self.bytes_since_snapshot = match record {
                 Some(Record::Snapshot(_)) => 0,
                 _ => {

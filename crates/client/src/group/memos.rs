@@ -9,6 +9,16 @@ use crate::app_reader::{Piece, notes};
 use crate::closing::Stamp;
 use keelway_format::{NsId, Time};
 use keelway_protocol::Cursor;
+use serde::{Deserialize, Serialize};
+
+/// An entry of the group's log that says why something is about to be given up. It is no record, so the ledger passes
+/// over it.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "op", rename = "cause")]
+pub(super) struct Cause {
+    pub ns: String,
+    pub error: String,
+}
 
 /// The note which says that a piece's first write, or its notice, is given up. A loss in the catalog has none.
 pub(super) fn giving_up(piece: &Piece) -> Option<Cursor> {

@@ -11,7 +11,7 @@ use crate::client::Client;
 use crate::places::Places;
 use keelway_format::{Action, Change, Hash, NsId, Refusal, Seq};
 use keelway_protocol::{Batch, Cursor, Doubt, Draft, Outcome, ReadError};
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -62,8 +62,6 @@ pub(super) struct Seat {
     sieve: Sieve,
     /// Whether the caller has put a batch back. No start then moves past a trim, which may have taken that batch.
     has_put_back: bool,
-    /// Why it has given something up in each namespace, until the group has gone past that.
-    errors: HashMap<NsId, String>,
     /// The places that are committed, and not in the log yet.
     unsaved: BTreeMap<NsId, Cursor>,
     /// Its first claim's entry.
@@ -102,7 +100,6 @@ impl Seat {
             in_hand: Vec::new(),
             sieve: Sieve::default(),
             has_put_back: false,
-            errors: HashMap::new(),
             unsaved: BTreeMap::new(),
             joined: None,
             claimed_at: 0,
@@ -309,13 +306,16 @@ impl Seat {
         let Some(piece) = self.sieve.reject() else { return Ok(()) };
         let is_last_try = self.group.dead_letter.is_some() && piece.tries + 1 >= self.group.tries;
         if let Some(note) = memos::giving_up(&piece).filter(|_| is_last_try) {
+            let cause = memos::Cause { ns: piece.ns().to_string(), error: error.clone() };
+            let cause = Action::data(serde_json::to_vec(&cause).expect("a cause is JSON"));
+            // If this is not saved, a successor's letter only lacks the error.
+            let _ = self.client.send(Draft::shared(self.ns, self.group.key.clone(), cause)).await;
             self.unsaved.insert(note.ns, note);
             self.save().await?;
             // Its claim has ended, and another worker may have given the entry to its sink.
             if self.log.ledger.claim(&self.worker) != self.serving.map(|(claim, _)| claim) {
                 return Ok(());
             }
-            self.errors.insert(piece.ns(), error.clone());
         }
         self.reader.hold(piece, error);
         Ok(())
@@ -331,7 +331,7 @@ impl Seat {
                 held.insert(piece.ns());
                 piece.cuts().first().inspect(|cut| drop(piece.split_off(**cut)));
                 piece.tries = piece.tries.max(self.group.tries - 1);
-                let error = self.errors.get(&piece.ns()).map_or(UNKNOWN_ERROR, String::as_str);
+                let error = self.log.causes.get(&piece.ns()).map_or(UNKNOWN_ERROR, String::as_str);
                 self.reader.hold(piece, error.into());
             } else {
                 rest.push(piece);
@@ -375,7 +375,7 @@ impl Seat {
             if let Some(note) =
                 self.log.ledger.going_on(place, false).filter(|note| !moved.contains_key(&note.ns))
             {
-                self.errors.remove(&place.ns);
+                self.log.causes.remove(&place.ns);
                 all.push(note);
             }
         }

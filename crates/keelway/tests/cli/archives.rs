@@ -316,13 +316,15 @@ fn the_place_before_the_first_batch_can_be_resumed_after_any_start() {
 #[test]
 fn a_trim_that_was_checked_before_a_recovery_drops_nothing_after_it() {
     let shell = Shell::with_network(3);
-    shell.ok("keelway ns create lot");
+    // The folder is claimed before the backup, so no later entry is the archiver's own.
+    shell.ok(&format!("keelway ns create lot; {ARCHIVE} --keep 1GB"));
     back_up(&shell, "one");
     shell.ok("seq 101 106 | keelway write lot --lines");
     let stale = shell.start(&format!("{ARCHIVE} --follow --keep 1B --part-age 0s --json"));
-    assert_eq!(stale.next().unwrap()["last_seq"], 7);
-    // The next part, which has its claim, makes the first one due. The archiver stops about when it would trim that.
     assert_eq!(stale.next().unwrap()["last_seq"], 8);
+    // The next part makes that one due. The archiver stops about when it would trim it.
+    shell.ok("keelway write lot 107");
+    assert_eq!(stale.next().unwrap()["last_seq"], 9);
     stale.signal("STOP");
     recover(&shell, "one");
     shell.ok("seq 8 | keelway write lot --lines");

@@ -9,6 +9,7 @@ import type { Signer } from "../format/write.js";
 import { ReadError, saved, type Written } from "../outcome.js";
 import { parseCursor, type Reader } from "../reader.js";
 import { Ledger } from "./ledger.js";
+import { type Cause, causeIn } from "./memos.js";
 import { type GroupRecord, parseRecord } from "./record.js";
 import { type Patience, persist } from "./tries.js";
 
@@ -25,6 +26,8 @@ export class GroupLog {
   ledger = new Ledger();
   /** The latest log time that it has seen. */
   time = 0;
+  /** The error for which the group last gave something up in each namespace. */
+  readonly causes = new Map<string, string>();
   private readonly prefix: string;
   private bytesSinceSnapshot = 0;
   private reader: Reader | undefined;
@@ -64,7 +67,7 @@ export class GroupLog {
   }
 
   /** A later run must not send it, since a dead worker's claim would hold its shares for a whole lease. */
-  write(record: GroupRecord, earlier?: Uint8Array): Promise<Written> {
+  write(record: GroupRecord | Cause, earlier?: Uint8Array): Promise<Written> {
     return this.client.writeFleeting(this.ns, JSON.stringify(record), this.key, earlier);
   }
 
@@ -152,6 +155,8 @@ export class GroupLog {
 
   private take(entry: Entry): void {
     const record = recordOf(entry);
+    const cause = !record && causeIn(entry.data);
+    if (cause) this.causes.set(cause.ns, cause.error);
     this.bytesSinceSnapshot =
       record?.op === "snapshot" ? 0 : this.bytesSinceSnapshot + BYTES.entry + entry.data.length;
     if (entry.kind === "resume") {

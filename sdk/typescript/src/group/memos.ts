@@ -13,6 +13,22 @@ import type { Stamp } from "../closing-bounds.js";
 import { printPlace } from "../feed.js";
 import type { Ledger } from "./ledger.js";
 
+/** An entry of the group's log that says why something is about to be given up. It is no record, so the ledger passes over it. */
+export interface Cause {
+  op: "cause";
+  ns: string;
+  error: string;
+}
+
+export function causeIn(payload: Uint8Array): Cause | undefined {
+  try {
+    const cause = JSON.parse(new TextDecoder().decode(payload)) as Partial<Cause>;
+    return typeof cause.ns === "string" && typeof cause.error === "string" ? (cause as Cause) : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
 /** A note's ID, and its cursor. */
 type Note = [string, string];
 

@@ -46,8 +46,6 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   private sieve = new Sieve();
   /** Why the caller has rejected the batch in hand. */
   private rejection: string | undefined;
-  /** Why it has given something up in each namespace, until the group has gone past that. */
-  private readonly errors = new Map<string, string>();
   /** The bounds that surveys have found on the times of dropped data, and that are not in the log yet. */
   private readonly stamps = new Map<string, Stamp>();
   /** Its first claim's entry. */
@@ -123,11 +121,12 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     if (!bad || this.options.isStopping) return;
     const note = (bad.tries ?? 0) + 1 >= (this.reader.lastTry ?? Infinity) && givingUp(bad);
     if (note) {
+      // If this is not saved, a successor's letter only lacks the error.
+      await this.log.write({ op: "cause", ns: bad.ns, error: error.replace(/\p{Surrogate}/gu, "\ufffd") });
       this.unsaved.set(...note);
       await this.save();
       // Its claim has ended, and another worker may have given the entry to its sink.
       if (this.log.ledger.workers.get(this.worker)?.fence !== this.serving?.claim.fence) return;
-      this.errors.set(bad.ns, error);
     }
     if (!this.options.isStopping) this.reader.hold(bad, error);
   }
@@ -140,7 +139,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
         const [cut] = cutsOf(piece);
         const [write] = cut === undefined ? [piece] : cutAt(piece, cut);
         const tries = Math.max(piece.tries ?? 0, lastTry - 1);
-        this.reader.hold({ ...write, tries }, this.errors.get(piece.ns) ?? UNKNOWN_ERROR);
+        this.reader.hold({ ...write, tries }, this.log.causes.get(piece.ns) ?? UNKNOWN_ERROR);
         held.add(piece.ns);
       }
       return !held.has(piece.ns);
@@ -289,7 +288,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
     for (const [ns, place] of parseCursor(this.reader.lastTry ? all.join("\n") : "", "the places")) {
       const note = goingOn(this.log.ledger, ns, place.seq);
       if (!note || place.isMark || this.unsaved.has(note[0])) continue;
-      this.errors.delete(ns);
+      this.log.causes.delete(ns);
       all.push(note[1]);
     }
     for (const [ns, stamp] of this.stamps) all.push(...dropped(ns, stamp));
