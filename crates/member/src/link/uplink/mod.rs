@@ -55,6 +55,7 @@ impl Uplink {
         now: Duration,
     ) {
         self.recent.thin(now);
+        self.has_news |= self.unacked.end_rest(now);
         if self.review_at <= now {
             (self.review_at, self.passed_bytes, self.has_news) = (now + REVIEW_EVERY, 0, true);
             self.unacked.lapse(now);
@@ -130,7 +131,8 @@ impl Uplink {
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        (!self.waiting.is_empty()).then_some(self.review_at).or(self.recent.deadline())
+        let due = self.unacked.rests_until().map_or(self.review_at, |until| until.min(self.review_at));
+        (!self.waiting.is_empty()).then_some(due).or(self.recent.deadline())
     }
 
     fn send_waiting<J>(&mut self, sent: &mut Vec<Output<J>>, now: Duration) {

@@ -97,8 +97,16 @@ impl Unacked {
         self.window.acknowledged(from, Trip { took: now - at, out_bytes, bytes }, self.debts.len(), now)
     }
 
+    pub fn rests_until(&self) -> Option<Duration> {
+        self.rests_until
+    }
+
+    /// Returns whether the readers' rest has just ended.
+    pub fn end_rest(&mut self, now: Duration) -> bool {
+        self.rests_until.take_if(|until| *until <= now).is_some()
+    }
+
     pub fn lapse(&mut self, now: Duration) {
-        self.rests_until.take_if(|until| *until <= now);
         let patience =
             (3 * self.window.last).max(LAPSES_AFTER.0 * (1 << self.lapses.min(4))).min(LAPSES_AFTER.1);
         let overdue = self.debts.iter().filter(|(_, debt)| debt.sent[0].at + LOST_AFTER <= now);
