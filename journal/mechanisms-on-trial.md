@@ -80,6 +80,9 @@ A member never says that its gateways may stand by, and reports the longest poss
 `workloads/roll.py` took 13 nodes from 0.6.0 to `55aaf54a`, back, on again and through the raise, under 4,000 bids a second from 8 gateways whose clients stayed. `most_gateways` was 1, so that members chose hubs, and followers were stopped 73 times for 150 ms.
 Nodes of 0.6.0 copied 11,090 writes and took 1,433 pages from deputies. Nodes of the two releases carried 80,477 and 46,045 parcels. All 600,000 bids were saved, and the longest wait was 367 ms.
 
+Nineteen plain rolls of seven nodes to that commit had no wait over 200 ms, and another ended when the host's disk filled up. **In one more, all bids waited 27 s** just after the last node had gone back to 0.6.0, and so did the roll itself. Every bid was saved.
+That run's logs were not kept, and its cause is not known. A disk within the nodes' reserve would look the same, and this host's disk was full a quarter of an hour later.
+
 ## Wrong guesses
 
 - **"Hubs on links and steering do one job."** Each serves clients that the other cannot. Where clients move, hubs on links have little to do, but a client of HTTP or one that stays has only them.
