@@ -65,6 +65,8 @@ Scripts in which a leader fails between a receipt and the notice used to have 5 
 ## What it costs
 
 A gateway or follower whose peers usually take long to answer pings a frozen one later: after up to 300 ms, where it was 75. That holds only for the first silence after a request or a batch.
+The followers now apply a lone write while its receipt is still on its way, which may delay that where all share a few cores. So the notices are written last.
+With six nodes on four cores of a crowded host, a lone write's median was 5.0 to 7.5 ms with all of this release's changes up to `da75ef37`, and 3.3 to 3.8 before them. Runs with the lull put back, and with the notices last, were too noisy to show the cause.
 A follower keeps a committee's last batch in memory until the next, since the notice leaves before all have acknowledged it. Between sites that was so before.
 
 ## Not done

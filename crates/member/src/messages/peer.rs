@@ -47,6 +47,11 @@ impl PeerMessage {
         )
     }
 
+    /// Whether it only follows up a batch, whose receipts should leave first.
+    pub fn is_afterword(&self) -> bool {
+        matches!(self.0, Message::Member(_, MemberMessage::Committed(..)))
+    }
+
     /// Whether its sender need not learn that it has come: the other node asks again, or it is soon repeated.
     /// Both ends of a link must agree on that, so it goes by the version that they speak.
     pub fn needs_no_receipt(&self, spoken: Version) -> bool {
