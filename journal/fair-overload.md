@@ -78,6 +78,8 @@ Full batches may now be 48. With that, the larger pool and shares, the spike's f
 ## What is left
 
 - 320,000 a second are not held. Members used 1.2 to 2.0 cores, and one sent 213 MB/s. What holds the rate at 215,000 was not traced.
+- **An overload of the links themselves may be worse than in 0.6.0.** The bug's script fills uplinks of 40 Mbit/s under reno. On a host with a load of 130 to 230, bids timed out in 4 of 14 runs, and in none of 5 on 0.6.0. The logs of three runs showed handovers of 3 to 8 s, and clients sending their bids several times.
+  With the old pool and 16 batches, two runs saved every bid, so the larger pool is the suspect. The early cut for a link's queue while gateways claim did not help: bids timed out in two of three runs.
 - Readers are not even: in the last run one site's fell 25 s behind.
 - A backlog that its gateway has no room for waits in the clients, where no claim counts it. That starts at about 350,000 bids in a gateway, or 58,000 on a connection.
 - A bid under a closing time waits for clock readings, which queue behind the batches on a full link.
