@@ -146,10 +146,10 @@ export class Rights {
   private missingWithdrawals(
     lot: History,
     me: string,
-    { withdrawn, isSync }: Asked,
+    asked: Asked,
     mayWithdraw: (key: string) => boolean,
   ): [Change[], Change[]] {
-    const { catalog } = this;
+    const [{ catalog }, { withdrawn, isSync }] = [this, asked];
     const lacks = (key: string, role: Role) => {
       const last = withdrawalIn(catalog, key, role);
       const isAsked = (isSync || withdrawn?.keys.has(key)) && this.hasWithdrawn(key, role);
@@ -158,6 +158,8 @@ export class Rights {
     };
     const isLeft = (key: string) => !lot.revoked.has(key) && !catalog.isOwner(key);
     const leftovers = this.leftovers(lot);
+    for (const [key, roles] of this.sparedIn(lot, asked))
+      leftovers.set(key, [...(leftovers.get(key) ?? []), ...roles]);
     const isLeftOver = (key: string, role: Role) =>
       leftovers.get(key)?.includes(role) && (mayWithdraw(key) || isSync);
     const all = [...new Set([...catalog.withdrawn.keys(), ...leftovers.keys()])]
@@ -279,13 +281,9 @@ export class Rights {
     return banned;
   }
 
-  /**
-   * Withdraws the fallen roles of the keys that `asked` does not ban for them. Only that ends the namespaces' copies, and
-   * only an owner's withdrawal counts.
-   */
-  private sparedRoles(me: string, asked: Asked): Change[] {
+  /** The fallen roles of the keys that `asked` does not ban for them. Only a withdrawal ends the namespaces' copies. */
+  private spared(asked: Asked): Map<string, Role[]> {
     const [{ catalog }, banned] = [this, this.banned(asked)];
-    if (catalog.rank(me) < RANK.owner) return [];
     const left = (key: string) =>
       this.unwithdrawn(key).filter(
         (one) =>
@@ -294,11 +292,30 @@ export class Rights {
           !catalog.hasLeftSince(key, one.seq) &&
           !this.hasRole(key, one.role),
       );
-    const all = [...catalog.appGiven.keys()]
+    const all = [...(asked.roles ? [] : catalog.appGiven.keys())]
       .filter((key) => !(banned.has(key) || this.isBanned(key) || catalog.isOwner(key)))
-      .map((key): [string, string] => [key, inOrder(left(key).map(({ role }) => role)).join()]);
-    const lists = inLists(all.filter(([, roles]) => roles));
+      .map((key): [string, Role[]] => [key, inOrder(left(key).map(({ role }) => role))]);
+    return new Map(all.filter(([, roles]) => roles.length > 0));
+  }
+
+  /** Only an owner's withdrawal counts for the app. */
+  private sparedRoles(me: string, asked: Asked): Change[] {
+    const all = this.catalog.rank(me) < RANK.owner ? [] : [...this.spared(asked)];
+    const lists = inLists(all.map(([key, roles]) => [key, roles.join()]));
     return [...lists].map(([roles, keys]) => withdrawalOf(roles.split(",") as Role[], keys));
+  }
+
+  /** Those that a namespace has had since before they fell. They remain only if no sweep could tell the catalog. */
+  private sparedIn(lot: History, asked: Asked): Map<string, Role[]> {
+    const [{ catalog }, spared] = [this, this.spared(asked)];
+    return lot.rolesOf([...spared.keys()], (key, role) => {
+      if (!spared.get(key)!.includes(role)) return false;
+      const fallen = catalog.appGiven.of(key).filter((one) => one.role === role && this.hasFallen(one));
+      const at = Math.max(...fallen.map((one) => this.fellAt(one)));
+      const { time } = catalog.entries.find(({ seq }) => seq === at)!;
+      const until = lot.entries.findLast((entry) => entry.time <= time)?.seq ?? 0;
+      return lot.rights(key).every((right) => right.role !== role || right.seq <= until);
+    });
   }
 
   /**

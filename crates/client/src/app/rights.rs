@@ -159,16 +159,13 @@ impl Rights {
         banned
     }
 
-    /// The fallen roles of the keys that `asked` does not ban for them. Only a withdrawal ends the namespaces' copies, and
-    /// only an owner's counts.
-    fn spared(&self, me: &PublicKey, asked: &AppChange) -> Roles {
+    /// The fallen roles of the keys that `asked` does not ban for them. Only a withdrawal ends the namespaces' copies.
+    fn spared(&self, asked: &AppChange) -> Roles {
         let (banned, mut spared) = (self.banned(asked), Roles::new());
         let is_spared = |key: &&PublicKey| {
             !(banned.contains_key(key) || self.is_banned(key) || self.catalog.policy.is_owner(key))
         };
-        for key in
-            self.catalog.app_given.keys().filter(|_| self.catalog.rank(me) == Rank::Owner).filter(is_spared)
-        {
+        for key in self.catalog.app_given.keys().filter(|_| asked.is_revocation()).filter(is_spared) {
             let is_left = |given: &&Given| {
                 (asked.is_sync || given.issuer.is_some_and(|issuer| asked.keys.contains(&issuer)))
                     && self.has_fallen(given)
@@ -180,6 +177,19 @@ impl Rights {
                 .for_each(|given| _ = spared.entry(*key).or_default().insert(given.role));
         }
         spared
+    }
+
+    /// Those that a namespace has had since before they fell. They remain only if no sweep could tell the catalog.
+    pub(super) fn spared_in(&self, lot: &History, asked: &AppChange) -> Roles {
+        let spared = self.spared(asked);
+        lot.roles_of(spared.keys(), |key, role| {
+            let falls =
+                self.all_given(key).filter(|one| one.role == role).filter_map(|one| self.fell_at(one));
+            let fall = falls.max().and_then(|at| self.catalog.entry(at));
+            let until = fall.and_then(|fall| lot.until(fall.time).last()).map_or(0, |last| last.seq);
+            spared[key].contains(&role)
+                && lot.policy.rights(key).all(|right| right.role != role || right.granted_at <= until)
+        })
     }
 
     /// Whether a key has been an owner, or has had this role or a higher one by another grant, at any time since the
@@ -236,8 +246,10 @@ impl Rights {
         let Some(roles) = &asked.roles else {
             let bans = revocations(&self.catalog, self.unbanned(self.catalog.rank(me), asked));
             // A withdrawal is always new, since a namespace may have granted the key after the last.
+            // Only an owner's withdrawal counts for the app.
+            let spared = (self.catalog.rank(me) == Rank::Owner).then(|| self.spared(asked));
             let withdrawn = asked.withdrawn.iter().map(|(key, roles)| (*key, roles.clone()));
-            let withdrawn = in_lists(withdrawn.chain(self.spared(me, asked)));
+            let withdrawn = in_lists(withdrawn.chain(spared.into_iter().flatten()));
             return bans
                 .into_iter()
                 .chain(withdrawn.map(|(roles, keys)| Change::withdraw(roles, keys)))

@@ -416,10 +416,16 @@ fn after_a_repeated_fall() -> World {
     let (mut world, [old, new], bidder) = (World::new(0), OWNERS, key(200));
     world.record(old, &AppChange::grant(&[bidder], &[Role::Writer])).unwrap();
     world.change(CATALOG, old, Change::SetOwners(Owners::one(key(new)))).unwrap();
+    let lot = world.create(new);
+    world.join(lot).unwrap();
     let fall = Change::Revoke { keys: vec![key(old)], grants: Grants::Fall };
     for change in [Change::Resume { era: 1, open: false }, fall, Change::Resume { era: 1, open: true }] {
         world.change(CATALOG, new, change).unwrap();
     }
+    // This is all that a sync can do whose key cannot sign for the catalog alone.
+    assert!(world.policy(lot).may_write(&bidder, Time(0)));
+    world.complete(lot, new, Some(&AppChange::sync())).unwrap();
+    assert!(!world.policy(lot).may_write(&bidder, Time(0)));
     world.record(new, &AppChange::sync()).unwrap();
     let rights = world.rights();
     assert!(!rights.is_banned(&bidder) && rights.withdrawal(&bidder, Role::Writer).is_some());

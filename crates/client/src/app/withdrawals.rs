@@ -75,7 +75,9 @@ impl Rights {
                 }
             }
         }
-        for (key, roles) in self.leftovers(lot).into_iter().filter(|(key, _)| is_left(&key)) {
+        for (key, roles) in
+            self.leftovers(lot).into_iter().chain(self.spared_in(lot, asked)).filter(|(key, _)| is_left(&key))
+        {
             if may_withdraw(&key) {
                 allowed.entry(key).or_default().extend(roles);
             } else if asked.is_sync {
