@@ -83,9 +83,7 @@ impl Host {
         let mut issue = |work: Option<_>| {
             let work = work.map(Work::Member).or_else(|| self.jobs.pop_front());
             let job = Job(work.expect("each place has its job"), now);
-            if !job.is_plain_write() {
-                watchdog.issued(job.lane(), now);
-            }
+            watchdog.issued(job.lane(), now);
             job
         };
         let outputs = out.outputs.drain(..).map(|output| output.map_job(&mut issue));

@@ -104,8 +104,8 @@ impl Open {
             })?;
             *reserved = len;
         }
-        drop(reserved);
-        self.file.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)?;
+        self.file.sync_data()
     }
 
     fn read(&self, offset: u64, len: usize) -> io::Result<Option<Bytes>> {
@@ -156,10 +156,6 @@ impl Files for Folder {
     }
 
     fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
-        self.change(segment, |open| open.write(offset.into(), bytes).and_then(|()| open.file.sync_data()))
-    }
-
-    fn write_plainly(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
         self.change(segment, |open| open.write(offset.into(), bytes))
     }
 

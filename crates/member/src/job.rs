@@ -7,7 +7,7 @@ use crate::spaces::{Loaded, Lookup};
 use crate::upkeep::{Chore, Finished, grounds};
 use crate::{checks, heads};
 use keelway_format::{Certified, Charter, Hash, Head, NsId, Prefix, Seq, Time};
-use keelway_store::{Disk, Flush, PlainWrite, Pos, StoreError, Update};
+use keelway_store::{Disk, Flush, Pos, StoreError, Update};
 
 /// The kind of thread that a job wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,7 +20,6 @@ pub enum Lane {
 
 pub enum Work {
     Flush(Flush),
-    PlainWrite(PlainWrite),
     /// Has the next start gated, and fails with this reason.
     Renounce(&'static str),
     /// With the heads that it is to store, once they are proved.
@@ -69,7 +68,6 @@ pub enum Work {
 
 pub enum Outcome {
     Flushed(Pos),
-    Written,
     /// Each with whether the index needs tending.
     Updated(crate::storage::Updated),
     Tended(bool),
@@ -102,7 +100,7 @@ pub fn cost(signatures: usize, hashed_bytes: usize) -> usize {
 impl Work {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Flush(_) | Self::PlainWrite(_) | Self::Renounce(_) => Lane::Journal,
+            Self::Flush(_) | Self::Renounce(_) => Lane::Journal,
             Self::Update(..) | Self::Tend => Lane::Index,
             Self::Chore(chore) if chore.writes() => Lane::Index,
             Self::CheckBatches(_) | Self::CheckEnds { .. } => Lane::Cpu,
@@ -139,10 +137,6 @@ impl Work {
     pub fn run(self, disk: &Disk) -> Result<Outcome, StoreError> {
         Ok(match self {
             Self::Flush(flush) => Outcome::Flushed(flush.run(disk)?),
-            Self::PlainWrite(write) => {
-                write.run(disk);
-                Outcome::Written
-            }
             Self::Renounce(why) => {
                 keelway_store::renounce_start(disk)?;
                 return Err(StoreError::Renounced(why));

@@ -9,8 +9,6 @@
 
 mod notices;
 
-pub(crate) use notices::Stake;
-
 use super::bodies::Bodies;
 use crate::Tuning;
 use crate::heads::Signed;
@@ -22,12 +20,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use keelway_flow::{Budget, Rate};
 use keelway_format::{Certified, Head, NsId, Prefix, Seq, Time, encode};
-use keelway_marks::{mark, rule};
+use keelway_marks::rule;
 use keelway_raft::{Index, Term};
 use keelway_recover::UnfiledHeads;
-use keelway_roster::version::{FIRST, Version};
+use keelway_roster::version::{FIRST, V0_7, Version};
 use keelway_store::{Growth, Journal, Pos, Remains, Removal, Segment, Update};
-use notices::{Due, Notices};
+use notices::Notices;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -94,8 +92,6 @@ pub struct Storage {
     unflushed_bytes: usize,
     flushing_bytes: usize,
     notices: Notices,
-    /// The epoch from which the index shows a version whose recoveries keep a survivor's last batches.
-    tails_from: Option<u64>,
     /// Why this start is to end, in place of the next flush.
     renounced: Option<&'static str>,
     /// The next update, which gathers until it is due.
@@ -155,7 +151,6 @@ impl Storage {
             unflushed_bytes: 0,
             flushing_bytes: 0,
             notices: Notices::default(),
-            tails_from: None,
             renounced: None,
             next,
             next_heads: Vec::new(),
@@ -201,23 +196,6 @@ impl Storage {
         }
     }
 
-    /// The last checkpoint shows a version whose recoveries keep a survivor's last batches.
-    pub fn has_stored_tail_version(&mut self) {
-        self.tails_from = Some(0);
-    }
-
-    /// The network has reached such a version. A backup goes by the last checkpoint, so that must show it.
-    pub(crate) fn store_tail_version(&mut self) {
-        if self.tails_from.is_none() {
-            self.tails_from = Some(self.sync());
-        }
-    }
-
-    fn keeps_tails(&self) -> bool {
-        self.tails_from.is_some_and(|epoch| epoch <= self.synced)
-            || !rule("core.commits_wait_for_the_version")
-    }
-
     pub fn append(&mut self, record: &Record, body: Bytes) -> Placed {
         self.raise(record.since());
         if let Record::Replica(_, Step::Entry { config: Some(_), .. } | Step::Restore(_) | Step::Retire) =
@@ -250,9 +228,14 @@ impl Storage {
 
     /// Has the journal show that an entry is committed, so that a restart can apply it with no leader, and a recovery
     /// can keep it.
-    pub(crate) fn note_commit(&mut self, committee: Prefix, at: (Index, Term), stake: Stake, now: Duration) {
-        let stake = if stake == Stake::Withheld && !self.keeps_tails() { Stake::Loss } else { stake };
-        self.notices.add_commit(committee, at, stake, now);
+    pub(crate) fn note_commit(
+        &mut self,
+        committee: Prefix,
+        at: (Index, Term),
+        has_news: bool,
+        now: Duration,
+    ) {
+        self.notices.add_commit(committee, at, has_news, now);
     }
 
     /// Appends a record that calls for no flush by itself.
@@ -313,12 +296,12 @@ impl Storage {
     pub(crate) fn keep_heads(&mut self, mut signed: Signed, now: Duration) {
         self.notices.have_had_lull |= signed.is_from_leader();
         let is_at_once =
-            self.keeps_tails() && self.notices.is_calm(now) && rule("core.few_heads_need_no_update");
+            self.version >= V0_7 && self.notices.is_calm(now) && rule("core.few_heads_need_no_update");
         if let Some(heads) = is_at_once.then(|| signed.journal()).flatten() {
             // An update that is sealed from now on holds these heads, and no start reads the journal from before it.
             if rule("core.heads_are_journalled") {
                 self.append_notice(&Record::UncheckedHeads(heads));
-                self.notices.write_now(now);
+                self.notices.flush_now(now);
             }
             self.touch_lightly();
         } else {
@@ -523,14 +506,10 @@ impl Storage {
         let is_awaited = self.unflushed_bytes > 0
             || self.renounced.is_some()
             || held.is_some_and(|(update, _)| update.replay_from > self.flushed);
-        let Some(due) = is_awaited.then_some(Due::Flush).or(self.notices.due(now)) else { return };
-        self.notices.take().iter().for_each(|record| self.append_notice(record));
-        if due == Due::PlainWrite
-            && let Some(write) = self.journal.plain_write()
-        {
-            mark("core.plain_write");
-            return out.job(Work::PlainWrite(write));
+        if !is_awaited && self.notices.deadline().is_none_or(|at| now < at) {
+            return;
         }
+        self.notices.take().iter().for_each(|record| self.append_notice(record));
         self.notices.flush_begins();
         if let Some(work) =
             self.renounced.map(Work::Renounce).or_else(|| self.journal.take().map(Work::Flush))

@@ -31,9 +31,6 @@ impl Host {
             ));
         }
         self.storage.raise(self.view.roster.version().min(spoken));
-        if self.view.roster.version().min(spoken) >= V0_7 {
-            self.storage.store_tail_version();
-        }
         Ok(())
     }
 

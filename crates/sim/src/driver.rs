@@ -153,10 +153,6 @@ impl World {
             }
             Output::Introduce(info) => self.call_on(node, self.node_with(info.key)),
             Output::Peer(key, message) => self.send_to_peer(node, key, &message),
-            // Nothing waits for it, and a disk that hangs may hold it back.
-            Output::Job(job) if job.is_plain_write() && !host.held.contains(&Lane::Journal) => {
-                drop(job.run(&host.disk))
-            }
             Output::Job(job) => {
                 let usual = match job.lane() {
                     Lane::Journal => host.flush,

@@ -31,10 +31,6 @@ impl Files for Witness {
         Ok(())
     }
 
-    fn write_plainly(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
-        self.memory.write_plainly(segment, offset, bytes)
-    }
-
     fn segment_bytes(&self) -> u32 {
         self.memory.segment_bytes()
     }

@@ -13,7 +13,7 @@ pub struct Disk {
 }
 
 /// A folder of segments, the journal's or the index's, and the restart notes. A change to a segment is durable when its call
-/// returns, unless that says otherwise.
+/// returns.
 pub trait Files: Send + Sync {
     /// The size at which a new segment starts, up to [`crate::SEGMENT_BYTES`].
     fn segment_bytes(&self) -> u32;
@@ -26,10 +26,6 @@ pub trait Files: Send + Sync {
 
     /// A crash may tear these bytes in any way, but no others.
     fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()>;
-
-    /// As [`Files::write`], but it does not wait for the device. The bytes outlast the process, and a power cut may
-    /// tear them until they have been written again.
-    fn write_plainly(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()>;
 
     /// Writes zeros from each start to each end, all of which are within the segment.
     fn erase(&self, segment: Segment, stretches: &[(u32, u32)]) -> Result<()> {

@@ -29,12 +29,8 @@ pub struct Flush {
     note_name: Arc<str>,
 }
 
-/// Records that should outlast the process before their flush comes.
-#[derive(Debug)]
-pub struct PlainWrite(Part);
-
 /// A flush's records for one segment.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 struct Part {
     header: Header,
     is_new_segment: bool,
@@ -100,25 +96,6 @@ impl Journal {
     pub fn take(&mut self) -> Option<Flush> {
         (!self.waiting.is_empty())
             .then(|| Flush { parts: std::mem::take(&mut self.waiting), note_name: self.note_name.clone() })
-    }
-
-    /// The records that [`Journal::take`] would return, unless they begin a segment. Every flush so far must have ended.
-    ///
-    /// The next flush writes the same bytes again, so the two may run in either order. They must hold no payload, which
-    /// a late write could bring back after it was erased.
-    pub fn plain_write(&self) -> Option<PlainWrite> {
-        match &self.waiting[..] {
-            [part] if !part.is_new_segment => Some(PlainWrite(part.clone())),
-            _ => None,
-        }
-    }
-}
-
-impl PlainWrite {
-    /// It promises nothing, so it leaves any error for the flush to meet.
-    pub fn run(self, disk: &Disk) {
-        let Self(part) = self;
-        _ = disk.files.write_plainly(part.header.segment, part.from.offset(), &part.encode());
     }
 }
 

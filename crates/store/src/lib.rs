@@ -56,7 +56,7 @@ pub use extent::Extent;
 pub use forgetting::{Forgotten, LogTimes, forgotten};
 pub use heads::{End, certified_head, end_at, uncovered};
 pub use ids::find_ids;
-pub use journal::{Flush, Journal, PlainWrite, RECORD_BYTES, read_record};
+pub use journal::{Flush, Journal, RECORD_BYTES, read_record};
 pub use leave::kept_leave;
 pub use migration::{migrate, skipped_0_3};
 pub use namespace::{Stored, last_old_use, list, load, load_if_short, read_policy, size};

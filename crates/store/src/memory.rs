@@ -141,14 +141,20 @@ impl Memory {
     /// As [`Memory::crash`], and also loses or tears unsynced bytes, and deletes the notes.
     pub fn power_loss(&self, seed: u64) {
         self.crash();
-        let (mut host, mut rng) = (self.host(), ChaCha8Rng::seed_from_u64(seed));
+        let (host, mut rng) = (&mut *self.host(), ChaCha8Rng::seed_from_u64(seed));
         host.notes.clear();
-        host.undo_unsynced(&mut rng, &[0.0, 0.1, 0.5, 1.0]);
-    }
-
-    /// Undoes every write that was never synced, as the worst power loss does.
-    pub fn lose_unsynced_bytes(&self) {
-        self.host().undo_unsynced(&mut ChaCha8Rng::seed_from_u64(0), &[1.0]);
+        for (segment, offset, old) in std::mem::take(&mut host.unsynced_bytes) {
+            let Some(bytes) = host.data.segments.get_mut(&segment).and_then(|bytes| bytes.get_mut(offset..))
+            else {
+                continue;
+            };
+            let loss = [0.0, 0.1, 0.5, 1.0][rng.random_range(0..4)];
+            for (new, old) in bytes.chunks_mut(SECTOR_BYTES).zip(old.chunks(SECTOR_BYTES)) {
+                if rng.random_bool(loss) {
+                    new.iter_mut().zip(old).for_each(|(new, old)| *new = *old);
+                }
+            }
+        }
     }
 
     /// Flips one bit in some segment, if there is one, and returns its place.
@@ -217,23 +223,6 @@ impl Host {
         self.data.segments.range(folder).map(|(_, bytes)| bytes.len() as u64).sum()
     }
 
-    /// Each unsynced write loses one of these shares of its sectors.
-    fn undo_unsynced(&mut self, rng: &mut ChaCha8Rng, losses: &[f64]) {
-        // The latest first, so that a write which is undone shows the one that it covered.
-        for (segment, offset, old) in std::mem::take(&mut self.unsynced_bytes).into_iter().rev() {
-            let Some(bytes) = self.data.segments.get_mut(&segment).and_then(|bytes| bytes.get_mut(offset..))
-            else {
-                continue;
-            };
-            let loss = losses[rng.random_range(0..losses.len())];
-            for (new, old) in bytes.chunks_mut(SECTOR_BYTES).zip(old.chunks(SECTOR_BYTES)) {
-                if rng.random_bool(loss) {
-                    new.iter_mut().zip(old).for_each(|(new, old)| *new = *old);
-                }
-            }
-        }
-    }
-
     /// Removes a file. What was never synced in it cannot tear the next one of that name.
     fn unlink(&mut self, segment: Segment) {
         self.data.segments.remove(&segment);
@@ -274,24 +263,6 @@ impl Files for Memory {
     }
 
     fn write(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
-        self.write_plainly(segment, offset, bytes)?;
-        let (host, segment) = (&mut *self.host(), self.place(segment));
-        if host.is_dead || host.is_failing {
-            return Err(StoreError::Io("a flush failed".into()));
-        }
-        let range = offset as usize..offset as usize + bytes.len();
-        host.unsynced_bytes.retain(|(other, start, old)| {
-            *other != segment || *start < range.start || range.end < start + old.len()
-        });
-        for (_, start, old) in host.unsynced_bytes.iter_mut().filter(|(other, ..)| *other == segment) {
-            for at in range.start.max(*start)..range.end.min(*start + old.len()) {
-                old[at - *start] = bytes[at - range.start];
-            }
-        }
-        Ok(())
-    }
-
-    fn write_plainly(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Result<()> {
         let (host, segment) = (&mut *self.host(), self.place(segment));
         host.begin_change()?;
         let range = offset as usize..offset as usize + bytes.len();
@@ -299,8 +270,17 @@ impl Files for Memory {
         self.check_room(host, range.end.saturating_sub(len))?;
         let file = host.data.segments.entry(segment).or_default();
         file.resize(len.max(range.end), 0);
-        host.unsynced_bytes.push((segment, range.start, file[range.clone()].to_vec()));
-        file[range].copy_from_slice(bytes);
+        let old = file[range.clone()].to_vec();
+        file[range.clone()].copy_from_slice(bytes);
+        if host.is_dead || host.is_failing {
+            host.unsynced_bytes.push((segment, range.start, old));
+            return Err(StoreError::Io("a flush failed".into()));
+        }
+        for (_, start, old) in host.unsynced_bytes.iter_mut().filter(|(other, ..)| *other == segment) {
+            for at in range.start.max(*start)..range.end.min(*start + old.len()) {
+                old[at - *start] = file[at];
+            }
+        }
         Ok(())
     }
 

@@ -138,10 +138,6 @@ impl Files for Faulty {
         if state.conditions.nearly_full { Ok(left) } else { self.real.free_bytes() }
     }
 
-    fn write_plainly(&self, segment: Segment, offset: u32, bytes: &[u8]) -> Stored<()> {
-        self.real.write_plainly(segment, offset, bytes)
-    }
-
     fn segment_bytes(&self) -> u32 {
         self.real.segment_bytes()
     }

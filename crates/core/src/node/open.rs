@@ -114,9 +114,6 @@ impl Node {
         let mut host = Host { member, control, restore: Restore::default(), jobs: Default::default() };
         // The next checkpoint passes the record of it, which may be all that the disk has.
         host.storage.raise(recovered.data_version);
-        if host.control.folded.version(&host.directory) >= keelway_roster::version::V0_7 {
-            host.storage.has_stored_tail_version();
-        }
         host.restore.decrees = decrees;
         let Folded { readings, roster, held_size, .. } = &mut host.control.folded;
         readings.open(disk, host.member.directory.network(), roster.size, *held_size)?;

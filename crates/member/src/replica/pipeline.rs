@@ -31,7 +31,7 @@ pub(super) struct Slot {
     pub placed: Placed,
     pub candidate: Candidate,
     /// Filled when it is checked.
-    pub growths: Vec<Growth>,
+    growths: Vec<Growth>,
     heads: Option<Stated>,
     /// When this node made the batch, if it did.
     made_at: Option<Duration>,

@@ -73,8 +73,6 @@ pub enum Rule {
     CommittedOnly,
     /// That `Resume` says that its era begins with the withheld entries.
     ResumeNamesFirst,
-    /// A member flushes any other commit at once, so a power cut can take only that of a write.
-    OnlyCommitsOfDataWait,
     /// A seed extends the highest certified head among its sources.
     ExtendsCertifiedHeads,
     /// A later `Resume` outranks a longer copy.
@@ -184,7 +182,6 @@ impl Bounds {
             "copies" => budget.copies = number()?,
             "deaths" => budget.deaths = number()?,
             "recoveries" => budget.recoveries = number().filter(|count| *count <= 2)?,
-            "lapses" => budget.lapses = number()?,
             "strays" => budget.strays = number()?,
             "forgeries" => budget.forgeries = number()?,
             "vouches" => budget.vouches = number()?,

@@ -51,10 +51,6 @@ pub const NEEDS: &[(Rule, &str)] = &[
         CommittedOnly,
         "nodes=5 founded=E,ABC heirs=1D victims=ABC writes=1 revokes=1 strays=1 deaths=2 recoveries=1",
     ),
-    (
-        OnlyCommitsOfDataWait,
-        "nodes=5 founded=E,ABC heirs=1D victims=ABC writes=2 revokes=1 lapses=2 deaths=2 recoveries=1",
-    ),
     (ResumeNamesFirst, "nodes=5 founded=E,ABC heirs=1D victims=ABC writes=2 strays=1 deaths=2 recoveries=1"),
     (
         ResumeOutranksSize,

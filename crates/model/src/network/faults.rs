@@ -2,7 +2,7 @@
 
 use super::lines::NS;
 use super::nodes::Nodes;
-use super::state::{Entry, GROUPS, State};
+use super::state::{GROUPS, State};
 use super::{Action, Bounds, Out, Rule};
 
 impl Bounds {
@@ -53,22 +53,6 @@ impl Bounds {
                 step(Action::Stray { group: g, node }, &|next| {
                     next.budget.strays -= 1;
                     next.groups[g].strays |= node;
-                    // Its flush carries the last commit.
-                    next.groups[g].lapsed &= !node;
-                });
-            }
-            let last = group.entries(group.len).last().copied();
-            let may_wait = last == Some(Entry::Write)
-                || matches!(last, Some(Entry::Revoke | Entry::Admit))
-                    && !self.has(Rule::OnlyCommitsOfDataWait);
-            for node in
-                (whole & !group.strays & !group.lapsed).iter().filter(|_| budget.lapses > 0 && may_wait)
-            {
-                let it = Nodes::one(node);
-                step(Action::LoseCommit { group: g, node: it }, &|next| {
-                    next.budget.lapses -= 1;
-                    self.reboot(next, it);
-                    next.groups[g].lapsed |= it;
                 });
             }
             let (members, outgoing) = group.charter(group.len);
@@ -145,7 +129,6 @@ impl Bounds {
             group.copies = if is_copy { group.copies | it } else { group.copies & !it };
             (group.held[node], group.told[node], group.dropped[node]) = (held[g], 0, 0);
             group.strays &= !it;
-            group.lapsed &= !it;
             group.erased &= !it;
         }
         for (d, decree) in before.signed().filter(|(_, decree)| decree.stored_by.has(node)) {

@@ -31,7 +31,6 @@ pub enum Broken {
     LivingChildIsReplaced,
     NoPlanCanBeMade,
     SeedLacksWhatAnAnsweringNodeHolds,
-    RecoveryDropsWhatASurvivorKnewSaved,
     MemberMixesTwoHistories,
 }
 
@@ -194,7 +193,7 @@ impl Bounds {
             {
                 for node in nodes.iter() {
                     let is_wasted = state.replaced_by(g).is_none() && !group.erased.has(node);
-                    let len = group.settled(node).max(if is_wasted { group.dropped[node] } else { 0 });
+                    let len = group.held[node].max(if is_wasted { group.dropped[node] } else { 0 });
                     let line = self.read(state, Source { group: g as u8, len, unsaved: 0 }, ns);
                     if seed.starts_with(&line) {
                         continue;

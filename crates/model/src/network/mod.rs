@@ -69,11 +69,6 @@ pub enum Action {
         group: usize,
         node: Nodes,
     },
-    /// A power cut takes the record that the node's last entry is committed.
-    LoseCommit {
-        group: usize,
-        node: Nodes,
-    },
     /// Former members erase their replicas.
     Erase {
         group: usize,

@@ -99,20 +99,10 @@ impl Bounds {
             }
             decree.seed[usize::from(ns)] = best;
             let has_tail = |(g, group): (usize, &Group)| {
-                let source = |node: usize| Source { group: g as u8, len: group.settled(node), unsaved: 0 };
-                heard.iter().any(|node| group.has_tail(node) && read(&source(node))[..] == read(&best)[..])
+                let source = |node: usize| Source { group: g as u8, len: group.held[node], unsaved: 0 };
+                (heard & group.strays).iter().any(|node| read(&source(node))[..] == read(&best)[..])
             };
             decree.withholds |= ns == NS && state.all().any(has_tail);
-            let (resumed, len) = self.rank(&read(&best));
-            let kept = (resumed, len + usize::from(ns == NS && decree.withholds));
-            let knew_more = |source: &Source| {
-                let group = &state.groups[usize::from(source.group)];
-                (heard & group.lapsed).iter().any(|node| group.settled(node) == source.len)
-                    && self.rank(&read(&Source { len: source.len + 1, ..*source })) > kept
-            };
-            if sources.iter().any(knew_more) {
-                next.broken = Some(Broken::RecoveryDropsWhatASurvivorKnewSaved);
-            }
         }
         for (h, group) in state.all().filter(|_| decree.covers(self.roster)) {
             next.groups[h].is_forgotten |= decree.known.proven[h] < group.last_joint(group.len);
@@ -135,7 +125,7 @@ impl Bounds {
         for (g, group) in state.all().filter(|(_, group)| group.covers(ns)) {
             for node in (nodes & group.holders(|held| held > 0)).iter() {
                 let has_tail = group.strays.has(node) && ns == NS && !self.has(Rule::CommittedOnly);
-                sources.push(Source { group: g as u8, len: group.settled(node), unsaved: has_tail.into() });
+                sources.push(Source { group: g as u8, len: group.held[node], unsaved: has_tail.into() });
             }
         }
         // An operator drops the last entry of its copy, and adds two well-signed writes that no head covers.

@@ -57,8 +57,6 @@ pub struct Group {
     pub copies: Nodes,
     /// Nodes that hold one uncommitted write after their committed entries.
     pub strays: Nodes,
-    /// Nodes that knew their last entry to be committed, until a power cut took that record.
-    pub lapsed: Nodes,
     /// Nodes that have erased their replicas after a move.
     pub erased: Nodes,
     pub clearance: Option<Clearance>,
@@ -148,7 +146,6 @@ pub struct Budget {
     pub deaths: u8,
     pub recoveries: u8,
     pub strays: u8,
-    pub lapses: u8,
     pub forgeries: u8,
     pub vouches: u8,
     pub relocations: u8,
@@ -246,17 +243,6 @@ impl Group {
         id == self.prefix || self.covers(id) && self.last_carve(len) == 0
     }
 
-    /// How many of its entries the node knows to be committed.
-    pub fn settled(&self, node: usize) -> u8 {
-        self.held[node] - u8::from(self.lapsed.has(node))
-    }
-
-    /// Whether the node holds a write after those. Only data is sure to come back from a tail.
-    pub fn has_tail(&self, node: usize) -> bool {
-        self.strays.has(node)
-            || self.lapsed.has(node) && self.log[usize::from(self.settled(node))] == Entry::Write
-    }
-
     pub fn holders(&self, test: impl Fn(u8) -> bool) -> Nodes {
         Nodes::all(|node| test(self.held[node]))
     }
@@ -264,14 +250,8 @@ impl Group {
     /// These members catch up, and their starts are committed.
     pub fn rejoin(&mut self, by: Nodes) {
         by.iter().for_each(|node| self.held[node] = self.len);
-        for flags in [
-            &mut self.gated,
-            &mut self.copies,
-            &mut self.forgot,
-            &mut self.strays,
-            &mut self.lapsed,
-            &mut self.erased,
-        ] {
+        for flags in [&mut self.gated, &mut self.copies, &mut self.forgot, &mut self.strays, &mut self.erased]
+        {
             *flags &= !by;
         }
         self.clearance.take_if(|clearance| {
@@ -285,7 +265,6 @@ impl Group {
         self.told[node] = self.told[node].max(self.last_handover(self.held[node]));
         self.dropped[node] = self.dropped[node].max(std::mem::take(&mut self.held[node]));
         self.gated |= Nodes::one(node);
-        self.lapsed &= !Nodes::one(node);
     }
 }
 

@@ -135,11 +135,6 @@ impl<R: Read + Seek> Backups<R> {
         self.readers.iter().map(|reader| reader.origin).collect()
     }
 
-    /// What each backup shows of the entries that its node did not know to be committed.
-    pub fn unsettled(&self) -> Vec<super::unheard::Noted> {
-        self.readers.iter().map(|reader| super::unheard::Noted::of(reader.origin, &reader.notes)).collect()
-    }
-
     pub fn notes(&self) -> impl Iterator<Item = &Note> {
         self.readers.iter().flat_map(|reader| &reader.notes)
     }

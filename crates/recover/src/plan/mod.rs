@@ -13,7 +13,6 @@ mod merge;
 mod revocations;
 pub(crate) mod roster;
 mod succession;
-mod unheard;
 
 pub use earlier::Earlier;
 pub use file::{Plan, is_plan};
@@ -29,7 +28,7 @@ use crate::seed_file::Sources;
 use earlier::Proofs;
 use inquest::Inquest;
 use keelway_format::{
-    Action, Author, Decree, Directory, Era, FirstPolicy, Hash, Prefix, PublicKey, SecretKey, limits,
+    Action, Author, Decree, Directory, Era, FirstPolicy, Prefix, PublicKey, SecretKey, limits,
 };
 use keelway_marks::rule;
 use keelway_roster::version;
@@ -257,29 +256,20 @@ pub fn plan(
         return Err(Error::TooLarge(bytes));
     }
 
-    let (origins, tails, now) = (backups.origins(), backups.unsettled(), options.now);
+    let origins = backups.origins();
     // A roster that no backup holds has not folded its founding in.
     let withholds = roster.fold.version().max(version::founded_at(&options.founding)) >= version::V0_7;
     let (taken, sources) =
         backups.merge((&mut decree, &pins), (&rotations, withholds), (&directory, options.spread), seed)?;
-    let held = caller.holdings(&nodes, &decree.committees)?;
-    let unheard = unheard(&held, &sources);
+    let unheard = unheard(&caller.holdings(&nodes, &decree.committees)?, &sources);
     if !unheard.0.is_empty() && rule("recover.plans_hear_every_node") {
         return Err(Error::NeedsBackups(unheard));
     }
     let seats = all_surveys.iter().flat_map(|(node, survey)| survey.seats.iter().map(|seat| (*node, seat)));
-    let unsettled: Vec<_> = seats
+    let unsettled = seats
         .filter(|(_, seat)| seat.unsettled_entries > 0 && decree.replaces(&seat.committee))
         .map(|(node, seat)| Unsettled { node, committee: seat.committee, entries: seat.unsettled_entries })
         .collect();
-    let lacking =
-        unsettled.iter().filter(|one| withholds && !unheard::is_noted(one, &tails, &directory, now));
-    let lacking = BTreeSet::from_iter(lacking.map(|one| one.node));
-    let lacking = held.iter().filter(|one| lacking.contains(&one.node.key) && one.digest != Hash::default());
-    let lacking = named(BTreeMap::from_iter(lacking.map(|one| (one.node.key, one.node))).into_values());
-    if !lacking.0.is_empty() && rule("recover.plans_hear_of_every_tail") {
-        return Err(Error::NeedsBackups(lacking));
-    }
     let seated = decree::ever_seated(&decree, &directory);
     let lost_members = seated.intersection(&lost).filter_map(|key| inquest.nodes.get(key));
     let lost_members = lost_members.map(|node| (node.clone(), all_surveys.contains_key(&node.key))).collect();

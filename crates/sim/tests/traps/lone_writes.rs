@@ -73,17 +73,15 @@ fn cost_of_a_trickle() -> Result<(u64, u64), Failure> {
 }
 
 #[test]
-fn a_trickle_of_writes_costs_each_member_one_flush_for_each() {
-    for rule in ["core.commits_of_data_wait", "core.few_heads_need_no_update"] {
-        needs(rule, "one flush", || expect(cost_of_a_trickle()?.0 <= 5 * 220, "each costs about one flush"));
-    }
+fn a_trickle_of_writes_costs_each_member_two_flushes_for_each() {
+    holds(|| expect(cost_of_a_trickle()?.0 <= 5 * 420, "each costs about two flushes"));
 }
 
 #[test]
 fn a_trickle_of_writes_shares_its_updates() {
-    needs("core.light_updates_wait", "few jobs", || {
-        expect(cost_of_a_trickle()?.1 <= 5 * 40, "there are few jobs")
-    });
+    for rule in ["core.light_updates_wait", "core.few_heads_need_no_update"] {
+        needs(rule, "few jobs", || expect(cost_of_a_trickle()?.1 <= 5 * 40, "there are few jobs"));
+    }
 }
 
 #[test]

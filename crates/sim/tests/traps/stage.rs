@@ -257,12 +257,6 @@ impl Stage {
         self.await_outcome(write)
     }
 
-    /// Cuts the power, and the disk keeps nothing that was not flushed.
-    pub fn cut_power_harshly(&mut self, node: usize) {
-        self.hosts[node].memory.lose_unsynced_bytes();
-        self.cut_power(node);
-    }
-
     pub fn restart(&mut self, node: usize) {
         self.kill(node);
         self.start(node);

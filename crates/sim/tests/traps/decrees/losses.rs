@@ -138,7 +138,7 @@ pub(super) fn recovered_after_a_power_cut(
     let mut stage = staged(two_committees(7), right())?;
     ["second", "third", "last"].into_iter().try_for_each(|text| stage.bid(A, text).map(drop))?;
     stage.run_for(rest)?;
-    [A, B, C].into_iter().for_each(|node| stage.cut_power_harshly(node));
+    [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
     stage.start(survivor);
     stage.run_for(ms(3_000))?;
     stage.recover()?;
