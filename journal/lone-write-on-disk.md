@@ -1,6 +1,6 @@
 # What a lone write costs a member's disk
 
-**A member flushes a lone write once. It writes the commit and the certified head without a flush, and many writes share an update of the index.**
+**Many writes share an update of the index, and a lone write's commit and head share its second flush. Leaving that flush out was built, measured and [undone](#why-the-second-flush-is-back).**
 
 ## The problem
 
@@ -11,9 +11,11 @@ The floor is one flush for each member, since a member must hold the batch befor
 
 The second flush held the commit and the head. It narrowed what a lone survivor [leaves in doubt](bugs/recovery-omits-last-half-second.md), and let a restart apply the batch with no leader. The update came early only to prove the head in time for that flush.
 
-## What is kept
+## The three changes
 
-The simulator's counts are for 200 writes, 100 ms apart, on five members. Each row takes one change away from the whole, and `traps/lone_writes.rs` holds them.
+The second and the third are kept.
+
+The simulator's counts are for 200 writes, 100 ms apart, on five members. Each row takes one change away from the whole.
 
 | | Flushes | Jobs on the index |
 |---|--:|--:|
@@ -43,7 +45,7 @@ A disk that hangs inside such a write stops the node's turns, and its peers then
 
 I also trimmed work that every turn or flush repeated: the deadline was computed twice, the watchdog walked trees, each flush formatted its note's name, and a load read its summary twice. The profile gave the last three up to 3.7% together. Their gain is below what this host can measure.
 
-## Which commits may wait
+## Which commits could wait
 
 A power cut can take a commit that is not flushed. The batch is then that member's unsettled tail, which a recovery [withholds until the resumption](withheld-entries.md). So a commit waits only where the tail is sure to come back.
 
@@ -58,8 +60,15 @@ A power cut can take a commit that is not flushed. The batch is then that member
 
 **The price.** If the power fails within half a second of a lone write, and the committee is then recovered from that member alone, the frozen log and an export from that backup lack the write until the owners resume. That time was about 5 ms.
 
-The network model has this as `OnlyCommitsOfDataWait`. `decrees/commits.rs` has a script for each of the first five rows. The simulated disk tears plain writes at a power cut, so every storm and restore meets them: 2,467 of 3,000 storms made one.
-`power-cut-takes-lone-writes-commit` shows it on real processes, by overwriting all that follows a survivor's last flush.
+## Why the second flush is back
+
+The late flush passed the model and 6,000 storms, and a tester's 23 power cuts lost nothing. But it widened what a recovery can drop, from about 5 ms before a power cut to 500.
+
+A node's holdings leave out what it does not know to be committed. So an earlier backup passes for a survivor's own if it lacks only the tail, and `recover apply` compares only holdings. The write is then merely archived.
+A rule that had the plan ask for such a survivor's backup asked without end in 2 of 2,000 restores. Once it also took any backup under ten minutes old, it no longer closed the gap, and two further restores still stalled.
+
+So [the patch](late-commit-flush.patch) is kept only here. It can return once holdings cover tails, in the plan and in `apply` alike. That would also close the 5 ms that are left.
+A calm node now flushes as soon as it has both the commit and the head, with no timer between.
 
 ## Do checkpoints cause the auction's slow flushes?
 
@@ -88,8 +97,6 @@ The flushes that reserve space are slow more often, but a large flush is also li
 
 ## What the changes uncovered
 
-- **A plan did not ask for a survivor's tail.** A node's holdings leave out what it does not know to be committed. So an earlier backup passed for its own, if it lacked only the last write. I saw that while adding the lost commit to the model.
-  A plan now asks for that node's backup. My first rule asked without end in 2 of 2,000 restores, which stopped the recovery. A backup that can note no tail, or is under ten minutes old, now always satisfies it. `recover apply` still compares only holdings.
 - **A full backlog waited for a shared update.** Where the tuning made that backlog tiny, a catch-up went on only at each checkpoint. Restores 1202002656 and 1202003311 showed it. The default never comes near.
 - **The commit's timer was how a starved leader saw its own pauses.** A node sees a stall only if a deadline falls in it. A leader with steady batches now sets itself deadlines after its first stall.
 - **Two late echoes in a row passed for a full link.** On a path that had grown longer and jittered, credit was then cut for seconds in 5 of 12 seeds, with none of these changes. It now takes three, and none of the 12 does.
