@@ -232,6 +232,7 @@ impl Heads {
             self.settle(&stated);
             host.storage.keep_heads(
                 Signed { stated, certificate, unchecked, is_journalled: false },
+                host.view.version,
                 host.now.elapsed,
             );
         }

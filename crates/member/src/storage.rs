@@ -293,15 +293,15 @@ impl Storage {
     }
 
     /// Stores the certified heads of an applied batch.
-    pub(crate) fn keep_heads(&mut self, mut signed: Signed, now: Duration) {
-        self.notices.have_had_lull |= signed.is_from_leader();
+    pub(crate) fn keep_heads(&mut self, mut signed: Signed, network: Version, now: Duration) {
+        self.notices.are_from_leader |= signed.is_from_leader();
         let is_at_once =
-            self.version >= V0_7 && self.notices.is_calm(now) && rule("core.few_heads_need_no_update");
+            network >= V0_7 && self.notices.is_calm(now) && rule("core.few_heads_need_no_update");
         if let Some(heads) = is_at_once.then(|| signed.journal()).flatten() {
             // An update that is sealed from now on holds these heads, and no start reads the journal from before it.
             if rule("core.heads_are_journalled") {
                 self.append_notice(&Record::UncheckedHeads(heads));
-                self.notices.flush_now(now);
+                self.notices.flush_soon(now);
             }
             self.touch_lightly();
         } else {

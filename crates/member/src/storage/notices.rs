@@ -29,8 +29,8 @@ pub(super) struct Notices {
     commits: BTreeMap<Prefix, (Index, Term)>,
     pub filed_heads: Vec<Record>,
     flush_at: Option<Duration>,
-    /// Whether a leader has waited for a lull before it sent them, so that they need not wait for another.
-    pub have_had_lull: bool,
+    /// Whether a leader has sent heads since the last flush began.
+    pub are_from_leader: bool,
     last_flush: Duration,
     calm: Budget,
     rare: Budget,
@@ -60,16 +60,15 @@ impl Notices {
     /// Takes the record of the heads that an update has filed.
     pub fn add_filed(&mut self, heads: Record, now: Duration) {
         self.filed_heads.push(heads);
-        if self.have_had_lull && self.last_flush < LULL {
+        self.flush_soon(now);
+    }
+
+    /// A batch's heads are there. They come to a follower with the commit, and the end of a lull would only wake it again.
+    pub fn flush_soon(&mut self, now: Duration) {
+        if self.are_from_leader && self.last_flush < LULL {
             self.flush_at = self.flush_at.map(|_| now);
         }
         self.flush_after_lull(now);
-    }
-
-    /// Both the commit and the head are there, so a calm node gains nothing by a lull, whose end would be a wake-up.
-    pub fn flush_now(&mut self, now: Duration) {
-        self.flush_after_lull(now);
-        self.flush_at = self.flush_at.map(|at| if self.last_flush < LULL { now } else { at });
     }
 
     /// On a very slow disk the next checkpoint comes first.
@@ -90,7 +89,7 @@ impl Notices {
     }
 
     pub fn flush_begins(&mut self) {
-        (self.flush_at, self.have_had_lull) = (None, false);
+        (self.flush_at, self.are_from_leader) = (None, false);
     }
 
     pub fn flush_ends(&mut self, took: Duration, now: Duration) {

@@ -180,7 +180,7 @@ fn nor_does_it_once_it_has_replayed_them_from_its_journal() {
     const SOUND: &str = "B keeps its last good head";
     needs("core.journalled_heads_are_checked", SOUND, || {
         let (mut stage, size) = with_a_made_up_certificate()?;
-        stage.run_for(ms(5))?;
+        stage.run_for(ms(15))?;
         [A, B, C].into_iter().for_each(|node| stage.kill(node));
         stage.start(B);
         stage.run_for(ms(2_000))?;
