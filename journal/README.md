@@ -29,6 +29,12 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Telling overload from failure](failure-detection.md)
 - [What a lone write costs afterwards](quiet-committees.md)
 - [What quiet committees cost a crowded host](lone-writes.md)
+- [Quiet writes at full size, and the auction's opening beside them](quiet-writes-at-full-size.md)
+- [The messages of a lone write](lone-write-messages.md)
+- [A lone write's way from its gateway](way-of-a-lone-write.md)
+- [What a lone write costs a member's disk](lone-write-on-disk.md)
+- [When slowness makes more work](slowness-makes-work.md)
+- [Seven mechanisms on trial, and four deleted](mechanisms-on-trial.md)
 - [Why the auction collapsed beside quiet namespaces](crowded-host.md)
 - [Spreading out a wave of writes to sleeping namespaces](waves.md)
 - [A failover at peak](failover-at-peak.md)
@@ -58,7 +64,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Clients move to a few gateways](steering.md)
 - [Hand-overs in the Rust client and the load generator](client-hand-overs.md)
 - [A crowd that falls behind](crowds-that-fall-behind.md)
-- [A second member stands in for one that stalls](deputies.md)
+- [A second member stands in for one that stalls](deputies.md) (deleted since)
 - [A quiet link that turns busy](cold-links.md)
 - [Links that lose packets, or are cut](braids.md)
 - [A trace that stays in the product](trace.md)
@@ -139,6 +145,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Credit that cannot collapse](credit-that-cannot-collapse.md)
 - [Where a bid waits between sites](waits-between-sites.md)
 - [Overload, herds and crowds on credit](overload-on-credit.md)
+- [An overload that delays all bidders alike](fair-overload.md)
 - [Staying level past the peak](staying-level.md)
 - [Urgency comes from rights, and only the leader knows them](urgency.md) (partly replaced since)
 - [Overload: keep the excess at the edge](overload.md) (partly replaced since)

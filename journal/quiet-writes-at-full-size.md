@@ -30,7 +30,7 @@ The fewest that five members allow are about 25: two at the gateway, seven at th
 | Change | Its own gain |
 |---|---|
 | [Three messages for each follower](lone-write-messages.md), and [the way from the gateway](way-of-a-lone-write.md) | 32 messages became 18, and 0.44 new links 0.28 |
-| [One flush for each member, and shared updates](lone-write-on-disk.md) | 7.8 flushes became 4.7, and 3.1 updates 0.16 |
+| [Shared updates, and one flush for each member](lone-write-on-disk.md) | 3.1 updates became 0.16, and 7.8 flushes 4.7. The second flush has since come back, so the figures in this file are a little better than the release's |
 | A load whose bytes are cached runs on the socket thread (`disk/cached.rs`) | No clerk wakes for it. The clerks' share fell from 21% to 14%. Its processor time alone was not measured |
 | All of those, in turn with `65b60282` | 42.8 cores became 37.0; on a worse set 46.5 became 38.6 |
 | Dozing, in turn with those | 37.0 became 32.0, and a quiet write's median and p99 went from 78 and 1,047 ms to 92 and 678 |

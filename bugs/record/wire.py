@@ -324,6 +324,9 @@ class Reader:
     def order(self) -> tuple[int | None, WriteId | None, int | None]:
         if (kind := self.int(1)) < 2:
             return None, self.write_id() if kind else None, None
+        if kind == 3:
+            self.take(12)
+            return None, self.maybe(self.write_id), None
         return self.int(), *(self.maybe(lambda: (self.write_id(), self.maybe(self.int))) or (None, None))
 
     def write(self) -> Write:

@@ -29,4 +29,7 @@ with Network() as net:
     synced = net.text("app", "sync", house, "--key", "heir")[0]
     later = net.create("later", "--app", house, "--key", "heir")
     in_later, in_lot = [(writes(net, ns, "desk"), reads(net, ns, "desk")) for ns in (later, lot)]
-finish(any(in_lot), f"`app sync` exits {synced}; whether `desk` writes and reads: {in_later} in a later lot, {in_lot} in the lot")
+finish(
+    any(in_lot),
+    f"`app sync` exits {synced}; whether `desk` writes and reads: {in_later} in a later lot, {in_lot} in the lot",
+)

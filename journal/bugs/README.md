@@ -6,29 +6,25 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [New readers take a deputy's cover from all](arriving-readers-turn-off-cover.md) | `arriving-readers-turn-off-cover` |
 | [A bare majority with one damaged member calls a namespace absent](bare-majority-calls-namespace-absent.md) |  |
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
-| [A newcomer copies the loss of a named ID among forgotten ones](copy-lacks-a-named-id.md) |  |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [Ranges through a very distant member may never finish](far-readers-never-finish.md) |  |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves`, `roster-move-waits-for-first-joiner` |
-| [A former owner's shut resumption leaves no recovery key that can take over](former-owners-resume-bars-recovery-key.md) | `former-owners-resume-bars-recovery-key` |
 | [On a starved host, readers of a heavy namespace stay behind after a fault](heavy-readers-stay-behind.md) |  |
-| [A worker that does not follow is never told a soft close, if entries age out within the extension](job-is-never-told-close-of-brief-lot.md) | `job-is-never-told-close-of-brief-lot` |
-| [An entry can be both handled and a dead letter](lettered-entry-is-also-handled.md) | `lettered-entry-is-also-handled` |
-| [A lone write costs so much that quiet namespaces stall the auction](lone-write-costs-too-much.md) | `lone-write-costs-too-much` |
 | [A long history of policy stops other work](long-policy-stops-other-work.md) | `readers-of-ageing-lot-stop-cleaning`, `restart-after-moves-stops-cleaning`, `trims-make-waking-unbounded`, `trimmed-queue-bars-backup` |
+| [A lost later closing time cannot always be saved again](lost-closing-time-is-not-saved-again.md) |  |
 | [Replacing a node's key can stop a committee, or never end](old-and-new-keys-count-as-two.md) | `power-cut-in-rotate-key-stops-network`, `two-rotations-leave-no-spare`, `repeated-rotation-waits-for-ever`, `drained-node-loses-seat-to-new-key`, `rotation-ends-reinstalled-node` |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [A new process cannot confirm a gathered write that it cannot read](restarted-shipper-cannot-retry-gathered-line.md) | `restarted-shipper-cannot-retry-gathered-line` |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
+| [A catalog's ban that was sent as signed bytes reached no lot](signed-ban-reaches-no-lot.md) |  |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
 | [A stranger's calls slow `recover plan`](stranger-slows-a-plan.md) |  |
-| [A survivor's last writes are left out behind a change of owners](tail-ends-at-change-of-owners.md) |  |
+| [A survivor's tail ends at 4 MiB, and the roster has none](tail-is-cut-short.md) |  |
 | [On a thin link, a worker loses its lease behind its own pages](thin-link-costs-worker-its-lease.md) | `thin-link-costs-worker-its-lease` |
-| [A run without its volume can still make a log's first trim](unmounted-run-makes-first-trim.md) | `unmounted-run-makes-first-trim` |
 | [A wave of writes to quiet namespaces takes a busy one's share](wave-takes-the-auctions-share.md) |  |
 | [Workers and archivers stop unattended](workers-stop-unattended.md) | `worker-sticks-to-standby`, `one-order-ends-every-postgres-worker`, `duplicate-order-ends-postgres-workers`, `statement-timeout-never-books-backlog`, `abandoned-delete-keeps-shares-for-ever`, `failed-workers-use-up-proxy`, `rejected-notice-spins-worker`, `dead-letter-outage-stops-all-lots`, `two-groups-trade-letters-for-ever`, `long-outage-ends-patient-archiver`, `archive-follow-ends-at-outage`, `long-retry-after-is-cut-short`, `python-drop-by-name-drops-nothing`, `drop-loses-to-earlier-add` |
 
@@ -44,8 +40,9 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 |---|---|
 | [After a cut of 10 s, nothing moved for 6 s more](healed-site-returns-slowly.md) | `healed-site-returns-slowly` |
 | [Where log time is hours ahead, a trimmed log answers a client's first write `forgotten`](log-time-ahead-forgets-new-writes.md) |  |
+| [A lone write costs so much that quiet namespaces stall the auction](lone-write-costs-too-much.md) | `lone-write-costs-too-much` |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
-| [One lost packet in a thousand capped a committee at 2 MB/s](slight-loss-caps-committee.md) | `slight-loss-caps-committee`, `heavy-loss-caps-committee` |
+| [An overload starved the bidders of the busiest gateways](overload-starves-some-bidders.md) | `overload-starves-some-bidders` |
 
 ## Limits that no design can remove
 
@@ -112,6 +109,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [After a recovery, `archive --keep` trims entries that it has not archived](archive-trims-recovered-entries.md) | `archive-trims-recovered-entries` |
 | [An archiver filled some of a hole, and said nothing of the rest](archiver-trims-past-half-filled-hole.md) | `archiver-trims-past-half-filled-hole` |
 | [`--arrive` served old copies if it was left in a start command](arrive-serves-old-copies.md) | `arrive-serves-old-copies` |
+| [New readers took a deputy's cover from all](arriving-readers-turn-off-cover.md) |  |
 | [The example auction's page said untrue things about bids and stalls](auction-misleads-in-a-stall.md) |  |
 | [The example auction told its bidders things that were not so](auction-page-misleads.md) |  |
 | [After a recovery, the example's auctioneer sold to a lost bid, or failed at its start](auctioneer-sells-to-lost-bid.md) | `auctioneer-sells-to-lost-bid`, `resumed-prices-stop-auctioneer` |
@@ -186,6 +184,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A member that copied a trimmed namespace did not count it](copied-namespaces-not-counted.md) | `copied-namespaces-not-counted` |
 | [A copy of a TypeScript writer's write can pass an earlier one](copied-write-passes-earlier.md) | `copied-write-passes-earlier` |
 | [Copies elected each other when a present leader stepped down](copies-elect-each-other-after-a-leader.md) |  |
+| [A newcomer copied the loss of a named ID among forgotten ones](copy-lacks-a-named-id.md) |  |
 | [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
 | [A first `--extend` that is corrected or taken back still kept the lot open](corrected-extend-keeps-lot-open.md) | `corrected-extend-keeps-lot-open` |
 | [A backup after a power cut could export nothing that new members had certified](crash-backup-lacks-last-move.md) | `crash-backup-lacks-last-move` |
@@ -239,6 +238,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A backup from before a recovery fills no gap, so one old bad byte costs the whole later era](earlier-era-fills-no-gap.md) | `earlier-era-fills-no-gap` |
 | [A grant that was called first undid a later withdrawal](earlier-grant-undoes-withdrawal.md) | `earlier-grant-undoes-withdrawal` |
 | [A repeated `ns rotate --app` succeeds on the word of an earlier rotation](earlier-rotation-hides-missed-lot.md) | `earlier-rotation-hides-missed-lot` |
+| [Images from before their seats made a quorum with an old one](emptied-majority-makes-quorum.md) |  |
 | [The nightly job replaces the last good backup with an empty one](empty-backup-replaces-last-copy.md) | `empty-backup-replaces-last-copy` |
 | [A term was led twice when the restored members held nothing of the committee](empty-copies-make-no-leap.md) |  |
 | [`pipe` with an empty command moves the cursor past every entry](empty-exec-skips-entries.md) | `empty-exec-skips-entries` |
@@ -296,6 +296,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Python dropped writes that a call had taken, or exited 0 after they failed](forkserver-drops-writes.md) | `forkserver-drops-writes`, `async-write-not-taken` |
 | [An app's former owner stays an admin of every seller's lot](former-house-key-keeps-sellers-lots.md) | `former-house-key-keeps-sellers-lots` |
 | [An app's former owner kept its roles and its recovery key](former-owner-stays-inviter.md) | `former-owner-stays-inviter` |
+| [A former owner's shut resumption left no recovery key that could take over](former-owners-resume-bars-recovery-key.md) | `former-owners-resume-bars-recovery-key` |
 | [A former steward could make a reader undo saved entries](former-steward-misleads-client.md) | `former-steward-misleads-client` |
 | [A node that stopped over damage started again, and passed for healthy](found-damage-forgotten.md) | `found-damage-forgotten` |
 | [Disks that turn up after a recovery revive the replaced committee](found-disks-revive-replaced-committee.md) | `found-disks-revive-replaced-committee` |
@@ -306,6 +307,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [One frozen lot ended a whole `app grant`](frozen-lot-ends-app-grant.md) | `frozen-lot-ends-app-grant` |
 | [A guest's watch failed if its private lot was frozen at the closing time](frozen-lot-ends-the-watch.md) | `frozen-lot-ends-the-watch` |
 | [The example's running auctioneer died of `frozen`](frozen-prices-end-auctioneer.md) |  |
+| [A reader of a frozen namespace passed over entries that later readers got](frozen-reader-skips-kept-entries.md) | `frozen-reader-skips-kept-entries` |
 | [A nearly full member and one that was changing its key passed the lead back and forth](full-and-leaving-members-pass-the-lead.md) |  |
 | [A birth was never certified](full-leader-hides-child.md) | `full-leader-hides-child`, `catch-up-refused-for-ever` |
 | [Data got `disk_full` for 37 s after a majority had room](full-leader-outstays-room.md) | `full-leader-outstays-room` |
@@ -359,6 +361,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`node init` saved flags that the node could not run on](init-saves-useless-flags.md) | `old-log-level-stops-node` |
 | [A node that advertised an IPv6 address listened only on IPv4](ipv6-address-ipv4-listener.md) | `ipv6-address-ipv4-listener` |
 | [The certificate's alert missed an issuer that expires first](issuer-expires-unseen.md) |  |
+| [A worker that did not follow was never told a soft close, if entries aged out within the extension](job-is-never-told-close-of-brief-lot.md) | `job-is-never-told-close-of-brief-lot` |
 | [No ban reached a seller's lot if the catalog needed several signatures](joint-catalog-bans-miss-sellers.md) |  |
 | [A ban that joint owners signed reached no lot](joint-owners-catalog-gets-no-mark.md) | `joint-owners-catalog-gets-no-mark` |
 | [A rotation to joint owners leaves the former key overseeing every seller's lot](joint-owners-leave-former-overseer.md) | `joint-owners-leave-former-overseer` |
@@ -400,6 +403,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`--leave-behind` counts on a node that may stop](leave-behind-ignores-ok-to-stop.md) | `leave-behind-ignores-ok-to-stop` |
 | [A former member still erases the last copy at its start, if it has left the parent committee too](leaving-parent-erases-last-copy.md) | `leaving-parent-erases-last-copy` |
 | [Folders that were left on old hosts formed a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork`, `unheard-old-folders-fork` |
+| [An entry could be both handled and a dead letter](lettered-entry-is-also-handled.md) | `lettered-entry-is-also-handled` |
 | [A guest's second line could be told `not_writer`](lines-lose-their-invitation.md) |  |
 | [A reader of a list stopped for ever beside idle readers](list-reader-hangs-beside-idle-readers.md) | `list-reader-hangs-beside-idle-readers` |
 | [Nodes that never ran split the network's committees](listed-nodes-split-committees-for-ever.md) | `listed-nodes-split-committees-for-ever` |
@@ -424,6 +428,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [After a recovery that loses the first change of stewards, clients refuse every node](lost-first-rotation-shuts-out-clients.md) | `lost-first-rotation-shuts-out-clients` |
 | [Confirmed backups of an undone history went on beside the present one](lost-history-goes-on-beside-the-present.md) | `crash-backup-passes-over-objection`, `lost-backup-brings-lost-child` |
 | [A recovery needed the key of a node that the roster listed](lost-keys-bar-recovery.md) | `lost-keys-bar-recovery` |
+| [A lost leave of a catalog was repeated for the whole app](lost-leave-counts-for-app.md) |  |
 | [A catalog's place from a lost era hides a trimmed listing](lost-mark-hides-trimmed-listing.md) | `lost-mark-hides-trimmed-listing` |
 | [An unmounted volume left a hole in an archive](lost-mount-leaves-hole-in-archive.md) | `lost-mount-leaves-hole-in-archive` |
 | [A plan waits for a retired node by a name that `--lost` takes for its living replacement](lost-name-takes-the-replacement.md) | `lost-name-takes-the-replacement` |
@@ -533,6 +538,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Other content under a gathered write's ID was told `saved`](other-payload-under-gathered-id-is-saved.md) | `other-payload-under-gathered-id-is-saved` |
 | [Nodes were slow to read a recovered roster after a long outage](outage-delays-recovered-roster.md) |  |
 | [After a short outage at the closing time, a watch went on showing the lot as open](outage-delays-the-watch.md) | `outage-delays-the-watch` |
+| [An app's ban left the outbox before its sweep](outbox-drops-app-ban-before-its-sweep.md) | `outbox-drops-app-ban-before-its-sweep` |
 | [TypeScript's outbox keeps a worker's records for the next run](outbox-revives-dead-worker.md) |  |
 | [A catalog's ban that the outbox sent reached no lot](outbox-revocation-sweeps-nothing.md) | `outbox-revocation-sweeps-nothing` |
 | [An app's guest can list lots in a nested catalog where only sellers have listed](outer-guest-enters-sellers-catalog.md) | `outer-guest-enters-sellers-catalog` |
@@ -603,10 +609,12 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A named batch that Safari repeated was a conflict](randomized-signer-repeats-as-conflict.md) |  |
 | [One namespace's readers, or one app's sleeping namespaces, took everybody's turns](ranges-wait-behind-others.md) |  |
 | [After a recovery, a member dropped entries under the lost era's floor](reader-gets-entry-that-a-member-dropped.md) |  |
+| [A reader inside the surviving start of a cut batch was not told to undo it](reader-inside-cut-batch-goes-on.md) |  |
 | [A reader is told to keep entry 1 of a namespace that was lost whole](reader-keeps-lost-creation.md) | `reader-keeps-lost-creation` |
 | [A reader was told to undo entries that a later recovery had kept](reader-undoes-entries-that-came-back.md) |  |
 | [The outside check's own readers fell behind on a starved host](readers-behind-on-a-starved-host.md) |  |
 | [Readers held up writes on a member's link](readers-hold-up-writes.md) | `readers-hold-up-writes` |
+| [Readers left a third of a thin link idle](readers-rest-until-the-next-review.md) |  |
 | [Readers of one namespace shut out `revoke`, and small reads, in another](readers-shut-out-revoke.md) | `readers-shut-out-revoke`, `large-policy-shuts-out-revoke` |
 | [An idle leader with no majority stayed ready](ready-without-majority.md) | `ready-without-majority` |
 | [A distant leader keeps the lead for ten minutes](recalled-trip-keeps-distant-leader.md) |  |
@@ -765,6 +773,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A committee shrank onto its dead members](shrink-onto-dead.md) | `shrink-onto-dead` |
 | [An app over its quota could not trim a few large entries](shrunk-ticket-bars-large-trim.md) | `shrunk-ticket-bars-large-trim` |
 | [After a shut resumption no recovery key could take over](shut-resume-bars-new-recovery-key.md) | `shut-resume-bars-new-recovery-key` |
+| [A shut resumption made a private namespace public](shut-resume-makes-private-log-public.md) | `shut-resume-makes-private-log-public` |
 | [`pipe` waits without limit for a silent PostgreSQL, and keeps its shares](silent-database-hangs-pipe.md) | `silent-database-hangs-pipe` |
 | [A connection that answered nothing was never given up](silent-links-never-end.md) | `silent-links-never-end` |
 | [A client of a dark site knew no other node](silent-nodes-double-dials.md) | `silent-nodes-double-dials` |
@@ -774,6 +783,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [One site holds majorities if its operators type its name in different letter cases](site-spellings-share-a-majority.md) | `site-spellings-share-a-majority` |
 | [A bid was signed afresh after a sleep](sleep-revives-old-bid.md) | `sleep-revives-old-bid`, `clock-step-expires-write` |
 | [A clock that was being slewed took log time ahead](slewed-clock-closes-lot-early.md) | `slewed-clock-closes-lot-early` |
+| [One lost packet in a thousand capped a committee at 2 MB/s](slight-loss-caps-committee.md) | `slight-loss-caps-committee`, `heavy-loss-caps-committee` |
 | [One slow clock made `--close-at 60s` close a lot at once](slow-clock-closes-lot-early.md) | `slow-clock-closes-lot-early` |
 | [One slow clock of three closed a lot in the middle of its last bid's extension](slow-clock-cuts-extension-short.md) | `slow-clock-cuts-extension-short` |
 | [One slow clock made a retention drop bids that were seconds old](slow-clock-drops-fresh-bids.md) | `slow-clock-drops-fresh-bids`, `small-doubt-stops-retention` |
@@ -831,12 +841,15 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [TypeScript's `submit` said `not_yet` of a name that was saved](submit-denies-saved-name.md) | `submit-denies-saved-name` |
 | [A TypeScript writer's second write, submitted again, passed a first that was a conflict](submitted-write-passes-conflict.md) | `submitted-write-passes-conflict` |
 | [After a recovery, a close was told again only at a later start](surviving-close-is-told-a-run-late.md) | `surviving-close-is-told-a-run-late` |
+| [A sync banned keys that a fall had spared](sync-bans-spared-keys.md) | `sync-bans-all-that-a-former-heir-granted`, `withdrawal-turns-into-ban`, `lost-grant-becomes-ban`, `spared-key-keeps-thiefs-role`, `fall-while-shut-spares-thiefs-admin`, `joint-fall-while-shut-spares-thiefs-admin` |
 | [`app sync` succeeds while a banned key bids, or a replaced recovery key can take a lot](sync-hides-what-it-cannot-give.md) | `sync-hides-what-it-cannot-give`, `sync-leaves-trimmed-lots-recovery-key` |
 | [PostgreSQL keeps the bids of a lot that a recovery lost whole, and nobody is told](table-keeps-lost-lot-unreported.md) | `table-keeps-lost-lot-unreported` |
+| [A survivor's last writes were left out behind a change of owners](tail-ends-at-change-of-owners.md) |  |
 | [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
 | [A large posted write gave up after 5 s while memory was short](taken-post-gives-way.md) |  |
 | [A catalog's former owner oversees sellers' lots unless it hands them on](takeover-leaves-overseers.md) |  |
 | [Heirs' proposals and running clients could not thaw a namespace](takeover-never-learns-the-era.md) | `takeover-never-learns-the-era` |
+| [A takeover brought back settings that the owners had undone](takeover-revives-undone-settings.md) | `takeover-revives-undone-settings` |
 | [Two tests could get one port](tests-share-a-port.md) |  |
 | [One committee behind a thin link held up the proxy's reads of all others](thin-committee-holds-up-proxy.md) | `thin-committee-holds-up-proxy` |
 | [A member on a thin link never finished copying trimmed IDs](thin-link-restarts-trimmed-copies.md) | `thin-link-restarts-trimmed-copies` |
@@ -883,6 +896,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A repeated `ns create` put back a limit that had been lifted](unfinished-create-restores-lifted-retention.md) | `unfinished-create-restores-lifted-retention`, `old-create-restores-lifted-retention` |
 | [A committee with a member that the roster does not list replaces nobody](unlisted-member-bars-repair.md) |  |
 | [A node that did not list itself made every plan out of date](unlisted-node-bars-every-plan.md) |  |
+| [A run without its volume could make a log's first trim](unmounted-run-makes-first-trim.md) | `unmounted-run-makes-first-trim` |
 | [A run that started without its volume trimmed the log](unmounted-run-trims-log-out-of-archive.md) | `unmounted-run-trims-log-out-of-archive` |
 | [A disk that failed a read was not called damaged](unreadable-block-forgotten.md) | `unreadable-block-forgotten`, `damaged-old-index-bars-new-disk`, `passing-error-costs-disk` |
 | [Unsigned messages of 8 MB took hundreds of MiB once they were decoded](unsigned-message-swells-in-memory.md) | `unsigned-message-swells-in-memory` |
