@@ -175,6 +175,7 @@ mod tests {
             while let Some((_, from, sounding)) = link.pop_front_if(|(at, ..)| *at <= now) {
                 unacked.acknowledged(from, sounding, now);
             }
+            unacked.end_rest(now);
             if now_ms % 100 == 0 {
                 unacked.lapse(now);
             }
@@ -210,6 +211,7 @@ mod tests {
             while let Some((_, from, sounding)) = link.pop_front_if(|(at, ..)| *at <= now) {
                 unacked.acknowledged(from, sounding, now);
             }
+            unacked.end_rest(now);
             unacked.lapse(now);
             while let Some(page) =
                 gateways.by_ref().take(12).map(page_for).find(|page| unacked.has_room(page))
