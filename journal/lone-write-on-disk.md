@@ -68,7 +68,7 @@ A node's holdings leave out what it does not know to be committed. So an earlier
 A rule that had the plan ask for such a survivor's backup asked without end in 2 of 2,000 restores. Once it also took any backup under ten minutes old, it no longer closed the gap, and two further restores still stalled.
 
 So [the patch](late-commit-flush.patch) is kept only here. It can return once holdings cover tails, in the plan and in `apply` alike. That would also close the 5 ms that are left.
-A calm follower flushes as soon as it has both the commit and the head, with no timer between.
+With the flush back, `lone-write-costs-too-much` counts 10.0 flushes and 37.1 turns, where it counted 6.5 and 33.5. A calm follower flushes as soon as it has both the commit and the head, with no timer between.
 
 ## Do checkpoints cause the auction's slow flushes?
 

@@ -3,6 +3,48 @@
 The main job is 40,000 bids a second with 3 s of 80,000, among 1,200 nodes on 15 virtual machines of 8 cores in three sites, with the largest operator's 77 nodes killed in the spike.
 `peers/trial.py` runs it, and `python3 -m trials.spent OUT/LABEL` prints each machine's share. Every run here had IFMA, and kept every promise. Waits are in ms.
 
+## 0.7.0 in turn with 0.6.0
+
+`ed545f42` and `65b60282` took turns on one set of machines, under one load generator. Other tenants took 13 to 29 of the 120 cores, and the hosts' default was BBR.
+
+| | 0.6.0 | 0.7.0 | The aim |
+|---|---|---|---|
+| **The main job,** a reader's p99 | 1,935, 1,090, 112 | **153, 202, 242** | The middle run at 0.6 of 0.6.0's: met. 84: missed |
+| The same, a reader's median | 126, 77, 58 | 64, 90, 95 | |
+| Beside 5,000 quiet writes a second, not 500 | 7,895 | 1,935, 374, 494 | 1.5 times the first row: **missed,** at 2.4 in the middle run |
+| Beside 20,000 | Not run again; a fifth of the bids had no answer | 20,424, and every bid was saved | Every bid is saved: met, in one run |
+| Those 5,000 alone, the nodes' cores | 44.2, 43.8, 46.0 | 33.1, 33.2, 33.8 | 18: **missed** |
+| The same, a quiet write's median | 64, 63, 75 | 86, 68, 75 | |
+| The same, its p99 | 614, 438, 794 | 352, 283, 242 | |
+| The same for each write: messages, flushes, updates, turns | 33, 7.8, 2.9, 44 | 18, 8.0, 0.15, 30 | |
+| An overload up to 320,000 a second, with a million namespaces: uneven seconds of 60 | | Writers 0, readers 30 | None: met for writers, **missed** for readers, in one run |
+| Each site in turn is cut off for 10 s, with no quiet namespaces: its readers are level after | | 8.1, 3.5 and 3.2 s | 5 s: **missed** in one cut of three, in one run |
+| The same: the longest wait elsewhere | | 0.9 s | 1.5 s: met |
+| Six machines that lose 0.1% of their packets of 1,500 bytes, held to cubic: a reader's p99 | | 176, 195, 949, and every bid was saved | 300: **missed** in one run of three |
+
+The machines explain much of the first row. A bare round trip took 102, 86 and 28 ms over its least at the p99 in the runs of 0.6.0, and 39, 34 and 28 in those of 0.7.0. **In its one calm run, 0.6.0 had the best figure of all.** On other sets, earlier builds of 0.7.0 had 153, 173 and 219, and 92 with no operator lost.
+The first run of 0.7.0 ended in set-up, and the third figure is its replacement. One machine's nodes reported hanging flushes and then went silent, and that machine's generator could not create a namespace within 30 s. The cause was not traced further.
+
+| The runs with 1,090 and 153 | Limit | 0.6.0 | 0.7.0 |
+|---|--:|--:|--:|
+| A machine's own readers' p99: half of the machines, 90%, the last | 42 | 894, 1,556, 1,619 | 112, 215, 262 |
+| The same for its writers | 42 | 778, 1,718, 1,788 | 110, 202, 247 |
+| The p99 in the first second, in the spike's worst, and in the last | | 1,824, 447, 295 | 112, 283, 121 |
+| Cores: in use, of those the nodes', and taken by others | | 38, 21, 28 | 34, 16, 29 |
+
+In that run of 0.7.0 the leader's machine computed on 3.4 cores, waited for its disk on 0.3, lost 0.7 and was idle on 3.5. So the machines mostly wait. The four last machines are the four that lost most, 3.9 to 5.1 cores each.
+At the leader a bid waited 16 ms for the clocks and 33 for its certificate, and 66 for each at the p99, by buckets that double.
+
+**What stands in the way now:**
+
+- **The main job.** The spike itself no longer shows: with no operator lost, its seconds had a p99 of 94 to 99 against 71 to 110 around them. The two seconds around the kill have 230 to 320, and I have not traced which of hubs, relays and dials makes that.
+- **Beside quiet writes.** The members' threads wait two to three times as long as they run, since the kernel shares processors by thread among 80 nodes. Only cheaper quiet writes would end that.
+- **A quiet write** still takes 30 turns at [over 200 µs each](quiet-writes-at-full-size.md#where-9-ms-went), and the kernel alone took about 13 cores.
+- **Readers in an overload** that have fallen behind share no relay, so they fill their member's link.
+- **The worst cut and the worst lossy run** were not traced. An earlier build had 3.5, 5.5 and 4.9 s, and [187 ms](braids.md).
+
+The rest of this file is of 0.6.0 and earlier builds.
+
 ## The questions
 
 These need the machines, since one host has neither their links nor their limits:
