@@ -10,6 +10,7 @@ mod exit;
 mod files;
 mod home;
 mod keys;
+mod outage;
 mod print;
 mod report;
 mod signals;

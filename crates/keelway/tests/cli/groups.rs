@@ -422,5 +422,6 @@ fn a_webhook_is_told_who_calls_and_may_name_the_date_of_the_next_try() {
     };
     runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
     let _worker = shell.start(&format!("keelway pipe lot1 --group g --follow --to {url} 2> said"));
-    shell.ok("until grep 'Unavailable. Trying again in 60.0 s' said; do ((SECONDS < 60)); sleep 0.1; done");
+    // That date is billions of seconds away.
+    shell.ok("until grep -E 'Unavailable. Trying again in [0-9]{10}.[0-9] s' said; do ((SECONDS < 60)); sleep 0.1; done");
 }

@@ -3,41 +3,37 @@
 //! After any doubt it leaves its group with the batch uncommitted, and connects and joins again. The new claim shuts
 //! out its own statement that may still be under way, and goes on from what is stored.
 
-use super::postgres::{Database, Passing, Session};
+use super::postgres::{Database, Session};
 use super::{Rejection, sieves};
+use crate::outage::{Outage, Patience};
 use crate::{commands::feed::Feed, exit::Exit, signals};
 use anyhow::Result;
-use keelway_client::{Client, Group, Tries, Turn};
-use std::time::Duration;
+use keelway_client::{Client, Group, Turn};
 use tokio_util::sync::CancellationToken;
 
 struct Booking {
     group: Group,
     stop: CancellationToken,
-    /// Since the database last took a batch or a check.
-    tries: Option<Tries>,
+    patience: Patience,
 }
 
 pub async fn run(client: &Client, group: Group, database: Database) -> Result<Exit> {
-    let mut booking =
-        Booking { group: Group { own_places: true, ..group }, stop: signals::defer()?, tries: None };
-    loop {
-        let (ended, may_be_slow) = (booking.work(client, &database).await, database.may_be_slow.take());
-        match ended {
-            Err(trouble) if trouble.is::<Passing>() => {
-                // Only the next try, with more patience, can show whether that was an outage.
-                booking.tries.take_if(|_| may_be_slow);
-                let tries =
-                    booking.tries.get_or_insert_with(|| Tries::new(booking.group.follow, database.timeout));
-                super::pause(tries, trouble, Duration::ZERO, &booking.stop).await?;
-            }
-            ended => return ended,
+    let stop = signals::defer()?;
+    let patience = Patience::new(group.follow, database.timeout, stop.clone());
+    let booking = Booking { group: Group { own_places: true, ..group }, stop, patience };
+    let step = async || {
+        let ended = booking.work(client, &database).await;
+        // Only the next try, with more patience, can show whether that was an outage.
+        if database.may_be_slow.take() {
+            booking.patience.renew();
         }
-    }
+        ended
+    };
+    booking.patience.outlast(step).await
 }
 
 impl Booking {
-    async fn work(&mut self, client: &Client, database: &Database) -> Result<Exit> {
+    async fn work(&self, client: &Client, database: &Database) -> Result<Exit> {
         let open = async { anyhow::Ok((database.connect().await?, client.join(self.group.clone()).await?)) };
         let Some((mut session, worker)) = self.stop.run_until_cancelled(open).await.transpose()? else {
             return Ok(Exit::Done);
@@ -47,17 +43,17 @@ impl Booking {
         let drained = tokio::select! {
             drained = self.drain(&mut feed, &mut session) => drained,
             () = async { stop.cancelled().await; tokio::time::sleep(database.timeout).await } => {
-                Err(Passing("a batch was still being booked at the stop".into()).into())
+                Err(Outage::error("PostgreSQL: a batch was still being booked at the stop"))
             }
         };
         let ended = feed.end(drained).await;
-        if ended.as_ref().is_err_and(anyhow::Error::is::<Passing>) {
+        if ended.as_ref().is_err_and(anyhow::Error::is::<Outage>) {
             session.cancel().await;
         }
         ended
     }
 
-    async fn drain(&mut self, feed: &mut Feed, session: &mut Session<'_>) -> Result<()> {
+    async fn drain(&self, feed: &mut Feed, session: &mut Session<'_>) -> Result<()> {
         let mut claim = None;
         while let Some(turn) =
             self.stop.run_until_cancelled(tokio::time::timeout(self.group.lease, feed.turn())).await
@@ -66,7 +62,7 @@ impl Booking {
                 // No batch may come to show that the database has gone back.
                 if let Some(claim) = claim.filter(|claim| feed.holds(*claim)) {
                     session.check(claim).await?;
-                    self.tries = None;
+                    self.patience.renew();
                 }
                 continue;
             };
@@ -77,7 +73,7 @@ impl Booking {
                         Err(error) if sieves(&self.group) && error.is::<Rejection>() => feed.reject(&error),
                         booked => booked?,
                     }
-                    self.tries = None;
+                    self.patience.renew();
                 }
                 Some(Turn::Failed(..)) => {}
                 None => break,

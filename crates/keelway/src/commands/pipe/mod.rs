@@ -10,9 +10,10 @@ pub use lag::LagJson;
 
 use super::feed::{Feed, Line};
 use super::read::{First, Source};
+use crate::outage::{Outage, Patience};
 use crate::{context::Context, exit::Exit, print, print::Out, signals};
-use anyhow::{Context as _, Result, anyhow, bail};
-use keelway_client::{AppBatch, Cursor, Group, Start, Tries};
+use anyhow::{Context as _, Result, bail};
+use keelway_client::{AppBatch, Cursor, Group, Start};
 use keelway_format::Seq;
 use postgres::Database;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -81,7 +82,7 @@ fn sieves(group: &Group) -> bool {
 }
 
 enum Sink {
-    Command { command: String, tries: (bool, Duration) },
+    Command(String),
     Webhook(Webhook),
 }
 
@@ -103,11 +104,11 @@ impl Args {
             (.., Some(_)) if last.is_some() => {
                 bail!(Exit::Usage.because("a group has no last entry: leave out --to"))
             }
-            (Some(command), None, _) => Sink::Command { command: command.clone(), tries: (follow, timeout) },
+            (Some(command), None, _) => Sink::Command(command.clone()),
             (None, Some(url), _) if !url.starts_with("postgres") => {
                 // Without either, a webhook that is down would end the worker before its time-out.
                 let rejects_with_500 = sieves && (follow || self.dead_letter.is_some());
-                Sink::Webhook(Webhook::new(url, timeout, follow, rejects_with_500)?)
+                Sink::Webhook(Webhook::new(url, timeout, rejects_with_500)?)
             }
             (None, Some(url), Some(group)) => {
                 let client = context.client()?;
@@ -129,7 +130,9 @@ impl Args {
             Some(group) => Feed::of_group(context.client()?.join(group).await?),
             None => self.source.open(context, last, None).await?,
         };
-        let drained = sink.drain(&mut feed, &signals::defer()?, self.source.app.is_some(), sieves).await;
+        let stop = signals::defer()?;
+        let patience = Patience::new(follow, timeout, stop.clone());
+        let drained = sink.drain(&mut feed, &stop, &patience, self.source.app.is_some(), sieves).await;
         feed.end(drained).await
     }
 
@@ -158,12 +161,13 @@ impl Sink {
         &mut self,
         feed: &mut Feed,
         stop: &CancellationToken,
+        patience: &Patience,
         with_ns: bool,
         sieves: bool,
     ) -> Result<()> {
         while let Some(batch) = stop.run_until_cancelled(feed.next()).await.transpose()?.flatten() {
             let is_owed = || batch.claim.is_none_or(|claim| feed.holds(claim));
-            match self.take(&batch, with_ns, stop, is_owed).await {
+            match self.take(&batch, with_ns, patience, is_owed).await {
                 Err(error) if sieves && error.is::<Rejection>() && !stop.is_cancelled() => {
                     feed.reject(&error)
                 }
@@ -181,47 +185,38 @@ impl Sink {
         Ok(())
     }
 
+    /// Hands over all of a batch, or as much as it gets through while the batch `is_owed`.
     async fn take(
         &mut self,
         batch: &AppBatch,
         with_ns: bool,
-        stop: &CancellationToken,
+        patience: &Patience,
         is_owed: impl Fn() -> bool,
     ) -> Result<()> {
         let fence = batch.claim.map(|claim| claim.fence);
         match self {
-            Self::Command { command, tries: (follow, timeout) } => {
-                let (lines, mut tries) = (Line::all(batch, with_ns), None);
-                while is_owed() || tries.is_none() {
+            Self::Command(command) => {
+                let (lines, mut has_run) = (Line::all(batch, with_ns), false);
+                let step = async || {
+                    if std::mem::replace(&mut has_run, true) && !is_owed() {
+                        return Ok(());
+                    }
                     let status = run(command, fence, &lines).await.context("cannot run the command")?;
                     let trouble = format!("the command ended with {status}");
                     match status.code() {
-                        Some(0) => break,
-                        Some(TRY_AGAIN) if fence.is_some() => {
-                            let tries = tries.get_or_insert_with(|| Tries::new(*follow, *timeout));
-                            pause(tries, anyhow!(trouble), Duration::ZERO, stop).await?;
-                        }
+                        Some(0) => Ok(()),
+                        Some(TRY_AGAIN) if fence.is_some() => Err(Outage::error(trouble)),
                         Some(code) if CANNOT_RUN.contains(&code) => bail!(trouble),
                         _ => bail!(Rejection(trouble)),
                     }
-                }
-                Ok(())
+                };
+                patience.outlast(step).await
             }
-            Self::Webhook(webhook) => webhook.post(fence, Line::with_cuts(batch, true), stop, is_owed).await,
+            Self::Webhook(webhook) => {
+                webhook.post(fence, Line::with_cuts(batch, true), patience, is_owed).await
+            }
         }
     }
-}
-
-/// Says what stands in a sink's way, and waits for the next try. It fails if there is none.
-async fn pause(
-    tries: &mut Tries,
-    trouble: anyhow::Error,
-    asked: Duration,
-    stop: &CancellationToken,
-) -> Result<()> {
-    let Some(pause) = tries.next_pause(asked).filter(|_| !stop.is_cancelled()) else { return Err(trouble) };
-    print::note(format_args!("{trouble}. Trying again in {:.1} s.", pause.as_secs_f64()));
-    stop.run_until_cancelled(tokio::time::sleep(pause)).await.ok_or(trouble)
 }
 
 /// The input is a file in memory, which is whole before the command starts. A pipe would end in mid-line if this

@@ -5,11 +5,11 @@
 //! prepared under a name, which behind a pooler could be another pipe's.
 
 use super::{Rejection, hosts};
-use crate::{commands::feed::NoticeLine, exit::Exit};
+use crate::{commands::feed::NoticeLine, exit::Exit, outage::Outage};
 use anyhow::{Context as _, Result, anyhow, ensure};
 use keelway_client::{AppBatch, Claim, Cursor};
 use keelway_format::{Entry, NsId};
-use std::{cell::Cell, collections::HashMap, error::Error as _, io, time::Duration};
+use std::{cell::Cell, collections::HashMap, error::Error as _, fmt::Display, io, time::Duration};
 use tokio::{task::JoinSet, time::Instant};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Config, Error, NoTls, Row, config::SslMode, error::DbError, error::SqlState};
@@ -128,9 +128,9 @@ const POOLERS_PASSING: [&str; 6] = [
 type Values<'a> = &'a [(&'a (dyn ToSql + Sync), Type)];
 
 /// A failure after which a new connection and a new claim may go on.
-#[derive(Debug, thiserror::Error)]
-#[error("PostgreSQL: {0}")]
-pub struct Passing(pub String);
+fn outage(what: impl Display) -> anyhow::Error {
+    Outage::error(format_args!("PostgreSQL: {what}"))
+}
 
 pub struct Database {
     hosts: Vec<Config>,
@@ -180,13 +180,13 @@ impl Database {
             let opened = async {
                 let logged_in = tokio::time::timeout(*limit, self.log_in()).await;
                 let mut session =
-                    logged_in.map_err(|_| Passing("no answer came within connect_timeout".into()))??;
+                    logged_in.map_err(|_| outage("no answer came within connect_timeout"))??;
                 session.prepare().await.map(|()| session)
             };
             match opened.await {
                 Ok(session) => return Ok(session),
                 // If one host may yet answer, the worker waits for it.
-                Err(error) if error.is::<Passing>() => first_error = Some(error),
+                Err(error) if error.is::<Outage>() => first_error = Some(error),
                 Err(error) => _ = first_error.get_or_insert(error),
             }
             self.host.update(|host| (host + 1) % self.hosts.len());
@@ -218,20 +218,20 @@ impl Database {
             if let answer @ (Ok(false) | Err(_)) = is_at_work.await {
                 self.may_be_slow.set(answer.is_err());
                 self.patience.update(|patience| patience.saturating_mul(4));
-                return Passing(SILENT.into()).into();
+                return outage(SILENT);
             }
         }
     }
 
     async fn answer<T>(&self, call: impl Future<Output = Result<T, Error>>) -> Result<T> {
         let answer = tokio::time::timeout(self.timeout, call).await;
-        answer.map_err(|_| Passing(SILENT.into()))?.map_err(failure)
+        answer.map_err(|_| outage(SILENT))?.map_err(failure)
     }
 }
 
 fn failure(error: Error) -> anyhow::Error {
     let (can_pass, error) = (can_pass(&error), anyhow!(error));
-    if can_pass { Passing(format!("{error:#}")).into() } else { error.context("PostgreSQL") }
+    if can_pass { outage(format_args!("{error:#}")) } else { error.context("PostgreSQL") }
 }
 
 /// A lost connection, a conflict, a shortage, a shutdown, a lock's time-out or a standby. A wrong password, a missing
@@ -344,7 +344,7 @@ impl Session<'_> {
             silence = self.database.until_stalled(&label) => return Err(silence),
         };
         self.database.patience.set(self.database.timeout.max(2 * began.elapsed()));
-        ensure!(is_held, Passing("another worker has taken over, or the stored places were changed".into()));
+        ensure!(is_held, outage("another worker has taken over, or the stored places were changed"));
         Ok(())
     }
 

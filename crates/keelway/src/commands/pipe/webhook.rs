@@ -2,27 +2,22 @@
 
 use super::Rejection;
 use crate::exit::Exit;
-use anyhow::{Result, anyhow, ensure};
+use crate::outage::{Outage, Patience};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use keelway_client::Tries;
 use reqwest::{StatusCode, Url, header, redirect};
 use std::time::{Duration, SystemTime};
-use tokio_util::sync::CancellationToken;
 
 /// Only a single line or atomic batch makes a longer body. It is within the usual servers' limit.
 const BODY_BYTES: usize = 1_000_000;
-/// A longer `Retry-After` counts as this.
-const LONGEST_ASKED: Duration = Duration::from_secs(60);
 
 /// The answers that blame what was sent, and not the address or the right to use it.
-const REJECTING: [u16; 4] = [400, 409, 413, 422];
+const REJECTING: [u16; 5] = [400, 409, 413, 422, 500];
 const USER_AGENT: &str = concat!("keelway/", env!("CARGO_PKG_VERSION"));
 
 pub struct Webhook {
     http: reqwest::Client,
     url: Url,
-    timeout: Duration,
-    follow: bool,
     /// Most servers answer so when an entry makes their handler fail.
     rejects_with_500: bool,
     /// It halves whenever the webhook finds a body too large.
@@ -30,7 +25,7 @@ pub struct Webhook {
 }
 
 impl Webhook {
-    pub fn new(url: &str, timeout: Duration, follow: bool, rejects_with_500: bool) -> Result<Self> {
+    pub fn new(url: &str, timeout: Duration, rejects_with_500: bool) -> Result<Self> {
         let url = (Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"))).ok_or_else(
             || Exit::Usage.because("--to takes a number, or an http://, https:// or postgres:// URL"),
         )?;
@@ -40,11 +35,7 @@ impl Webhook {
             .timeout(timeout)
             .redirect(redirect::Policy::none())
             .build()?;
-        Ok(Self { http, url, timeout, follow, rejects_with_500, body_bytes: BODY_BYTES })
-    }
-
-    fn tries(&self) -> Tries {
-        Tries::new(self.follow, self.timeout)
+        Ok(Self { http, url, rejects_with_500, body_bytes: BODY_BYTES })
     }
 
     /// Posts all the lines in order, or as many as it gets through while the batch `is_owed`.
@@ -52,50 +43,55 @@ impl Webhook {
         &mut self,
         fence: Option<u64>,
         (lines, cuts): (Vec<u8>, Vec<usize>),
-        stop: &CancellationToken,
+        patience: &Patience,
         is_owed: impl Fn() -> bool,
     ) -> Result<()> {
-        // They count from the first failure, which may itself take the whole time-out.
-        let mut tries = None;
         let (lines, mut sent) = (Bytes::from(lines), 0);
         let end = |sent, most_bytes| end_of_body(&cuts, sent, most_bytes).unwrap_or(lines.len());
-        while sent < lines.len() && is_owed() {
-            let body = lines.slice(sent..end(sent, self.body_bytes));
-            let mut request =
-                self.http.post(self.url.clone()).header(header::CONTENT_TYPE, "application/x-ndjson");
-            if let Some(fence) = fence {
-                request = request.header("keelway-fence", fence);
-            }
-            let answer = match request.body(body.clone()).send().await {
-                Ok(answer) => answer,
-                Err(error) => {
-                    // A URL may hold a secret.
-                    let trouble = anyhow!("the webhook did not answer: {:#}", anyhow!(error.without_url()));
-                    super::pause(tries.get_or_insert_with(|| self.tries()), trouble, Duration::ZERO, stop)
-                        .await?;
-                    continue;
+        let step = async || {
+            while sent < lines.len() && is_owed() {
+                let body = lines.slice(sent..end(sent, self.body_bytes));
+                let status = self.send(fence, body.clone()).await?;
+                if status.is_success() {
+                    sent += body.len();
+                    patience.renew();
+                } else if status == StatusCode::PAYLOAD_TOO_LARGE && end(sent, 0) < sent + body.len() {
+                    self.body_bytes = body.len() / 2;
+                } else {
+                    ensure!(!REJECTING.contains(&status.as_u16()), Rejection(answered(status)));
+                    bail!(answered(status));
                 }
-            };
-            let status = answer.status();
-            if status.is_success() {
-                (sent, tries) = (sent + body.len(), None);
-            } else if status == StatusCode::PAYLOAD_TOO_LARGE && end(sent, 0) < sent + body.len() {
-                self.body_bytes = body.len() / 2;
-            } else {
-                let is_busy = matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
-                let asked =
-                    answer.headers().get(header::RETRY_AFTER).and_then(|value| wait_in(value.to_str().ok()?));
-                let has_failed = status == StatusCode::INTERNAL_SERVER_ERROR && asked.is_none();
-                let said = format!("the webhook answered {status}");
-                ensure!(!REJECTING.contains(&status.as_u16()), Rejection(said));
-                ensure!(!(has_failed && self.rejects_with_500), Rejection(said));
-                ensure!(status.is_server_error() || is_busy, said);
-                let (trouble, asked) = (anyhow!(said), asked.unwrap_or_default().min(LONGEST_ASKED));
-                super::pause(tries.get_or_insert_with(|| self.tries()), trouble, asked, stop).await?;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        patience.outlast(step).await
     }
+
+    /// The answer to one body, unless that is an outage.
+    async fn send(&self, fence: Option<u64>, body: Bytes) -> Result<StatusCode> {
+        let mut request =
+            self.http.post(self.url.clone()).header(header::CONTENT_TYPE, "application/x-ndjson");
+        if let Some(fence) = fence {
+            request = request.header("keelway-fence", fence);
+        }
+        let answer = request.body(body).send().await.map_err(|error| {
+            // A URL may hold a secret.
+            Outage::error(format_args!("the webhook did not answer: {:#}", anyhow!(error.without_url())))
+        })?;
+        let status = answer.status();
+        let asked = answer.headers().get(header::RETRY_AFTER).and_then(|value| wait_in(value.to_str().ok()?));
+        let is_outage = match status {
+            StatusCode::INTERNAL_SERVER_ERROR => asked.is_some() || !self.rejects_with_500,
+            StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS => true,
+            _ => status.is_server_error(),
+        };
+        ensure!(!is_outage, Outage { what: answered(status), asked: asked.unwrap_or_default() });
+        Ok(status)
+    }
+}
+
+fn answered(status: StatusCode) -> String {
+    format!("the webhook answered {status}")
 }
 
 /// A `Retry-After` is a number of seconds, or a date.
