@@ -8,7 +8,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from importlib import import_module
 from io import BytesIO
 from pathlib import Path
@@ -275,6 +275,46 @@ def test_a_worker_stays_while_its_caller_gives_up_each_call(network: Network) ->
                 proxy.http.post(f"/v1/workers/{worker}", json=done, timeout=1)
         assert proxy.fate("write", "lot", body=b"bid") == 2
         assert proxy("next_turn", worker, body=done)["entries"][-1]["seq"] == 2
+
+
+def test_a_delete_ends_a_waiting_call_and_frees_the_shares_though_its_caller_has_gone(
+    network: Network,
+) -> None:
+    network.cli("ns", "create", "lot")
+    group = {"group": "g", "ns": "lot"}
+    with running(network, timeout="1h") as proxy, ThreadPoolExecutor(1) as threads:
+        worker = proxy("join", body=group | {"follow": True, "lease_ms": 3_600_000})["worker"]
+        done = {"done": proxy("next_turn", worker, body={})["turn"]}
+        waiting = threads.submit(proxy.http.post, f"/v1/workers/{worker}", json=done, timeout=60)
+        while proxy("lag", **group)["lag"] > 0:
+            pass
+        with suppress(httpx.TimeoutException):
+            proxy.http.delete(f"/v1/workers/{worker}", timeout=httpx.Timeout(60, read=0.001))
+        assert "join again" in waiting.result().text
+        while proxy("lag", **group)["workers"]:
+            pass
+
+
+def test_a_worker_that_has_failed_gives_back_its_place(network: Network) -> None:
+    network.cli("ns", "create", "lot")
+    with running(network) as proxy:
+        for run in range(33):
+            worker = proxy("join", body={"group": f"g{run}", "ns": "lot", "tries": 1})["worker"]
+            turn = proxy("next_turn", worker, body={})
+            while "turn" in turn:
+                turn = proxy("next_turn", worker, body={"done": turn["turn"], "rejected": "it is bad"})
+            assert turn["code"] == "held"
+            proxy("leave", worker)
+
+
+def test_a_gathered_writes_id_keeps_its_plus_in_a_query(network: Network) -> None:
+    network.cli("ns", "create", "lot", "--batches")
+    with running(network) as proxy:
+        told = proxy("write_batch", "lot", body={"writes": [{"data": str(n)} for n in range(5000)]})
+        number, gathered = next((n, one) for n, one in enumerate(told) if one["id"].endswith("+1"))
+        again = proxy.http.post(f"/v1/ns/lot/entries?id={gathered['id']}", content=str(number)).json()
+        assert (again["seq"], again["id"]) == (gathered["seq"], gathered["id"])
+        assert proxy.http.post("/v1/ns/lot/entries?id=my+1", content="bid").json()["id"] == "my 1"
 
 
 def test_callers_that_stall_neither_fill_its_memory_nor_stop_another(network: Network) -> None:

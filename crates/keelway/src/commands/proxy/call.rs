@@ -10,7 +10,9 @@ use axum::http::{HeaderValue, StatusCode, Uri, header, request::Parts};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, middleware::Next};
 use futures::TryStreamExt;
-use keelway_client::{Client, Doubt, ExportError, GroupError, Outcome, Point, ReadError, Written};
+use keelway_client::{
+    Client, Doubt, ExportError, GatheredId, GroupError, Outcome, Point, ReadError, Written,
+};
 use keelway_format::{Era, NsId, Refusal, Seq};
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -216,6 +218,9 @@ pub enum Failures {
     /// Not found, or the key may not read it.
     #[response(status = 403)]
     NotYet(Error),
+    /// A rejected entry holds up a worker's only namespace, or the proxy itself has failed.
+    #[response(status = 500)]
+    Local(Error),
     /// A proof failed.
     #[response(status = 502)]
     Broken(Error),
@@ -328,7 +333,10 @@ pub struct Call<Q = Nothing> {
 
 impl<Q> Call<Q> {
     /// The one ID that the `id` parameter and the `Idempotency-Key` headers give.
-    pub fn id(&self, mut id: Option<String>) -> Result<Option<String>> {
+    pub fn id(&self, id: Option<String>) -> Result<Option<String>> {
+        // A query makes a space of the `+` in a gathered write's ID, which as a name would save that write again.
+        let gathered = id.as_ref().map(|id| id.replace(' ', "+"));
+        let mut id = gathered.filter(|id| GatheredId::from_text(id).is_some()).or(id);
         for key in &self.idempotency_keys {
             let key = str::from_utf8(key.as_bytes()).map_err(|_| usage("Idempotency-Key must be UTF-8"))?;
             let is_alike = id.get_or_insert_with(|| key.into()) == key;

@@ -15,13 +15,22 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use utoipa::{IntoParams, ToSchema};
 
 /// Longer than other workers' leases, since a caller cannot renew while it works.
 const LEASE_MS: u64 = 60_000;
 
 #[derive(Default)]
-pub struct Workers(Mutex<HashMap<String, Arc<tokio::sync::Mutex<Option<Seat>>>>>);
+pub struct Workers(Mutex<HashMap<String, Arc<Slot>>>);
+
+/// One worker. Only [`keep`] takes it out of its group and of the map, so that no caller can give that up halfway.
+struct Slot {
+    seat: tokio::sync::Mutex<Option<Seat>>,
+    /// Asks it to leave, which also ends any call that waits for a turn.
+    must_leave: CancellationToken,
+    has_left: CancellationToken,
+}
 
 struct Seat {
     worker: Worker,
@@ -42,18 +51,14 @@ impl Drop for Called<'_> {
 }
 
 impl Workers {
-    fn all(&self) -> MutexGuard<'_, HashMap<String, Arc<tokio::sync::Mutex<Option<Seat>>>>> {
+    fn all(&self) -> MutexGuard<'_, HashMap<String, Arc<Slot>>> {
         self.0.lock().expect("no holder panics")
     }
 
     async fn leave(&self, id: &str) {
-        let Some(seat) = self.all().remove(id) else { return };
-        match seat.lock().await.take() {
-            // The call that said `done` may have ended before it asked for the next turn.
-            Some(Seat { worker, in_hand: None, .. }) => drop(worker.finish().await),
-            Some(seat) => seat.worker.leave().await,
-            None => {}
-        }
+        let Some(slot) = self.all().get(id).cloned() else { return };
+        slot.must_leave.cancel();
+        slot.has_left.cancelled().await;
     }
 
     pub async fn leave_all(&self) {
@@ -62,16 +67,29 @@ impl Workers {
     }
 }
 
-/// The proxy would otherwise renew the lease of a caller that has died.
-async fn leave_when_idle(proxy: Arc<Proxy>, id: String, lease: Duration) -> Option<()> {
-    let seat = proxy.workers.all().get(&id)?.clone();
-    loop {
-        let idle_at = seat.lock().await.as_ref()?.called_at + lease;
-        if idle_at <= Instant::now() {
-            proxy.workers.leave(&id).await;
+/// Has a worker leave once it must, or has not been called for its lease. The proxy would otherwise renew the lease of
+/// a caller that has died.
+async fn keep(proxy: Arc<Proxy>, id: String, slot: Arc<Slot>, lease: Duration) {
+    let seat = loop {
+        let mut seat = slot.seat.lock().await;
+        let idle_at = seat.as_ref().map(|seat| seat.called_at + lease);
+        match idle_at.filter(|at| *at > Instant::now() && !slot.must_leave.is_cancelled()) {
+            Some(idle_at) => {
+                drop(seat);
+                slot.must_leave.run_until_cancelled(tokio::time::sleep_until(idle_at)).await;
+            }
+            None => break seat.take(),
         }
-        tokio::time::sleep_until(idle_at).await;
+    };
+    if let Some(Seat { worker, in_hand, _place, .. }) = seat {
+        match in_hand {
+            // The call that said `done` may have ended before it asked for the next turn.
+            None => drop(worker.finish().await),
+            Some(_) => worker.leave().await,
+        }
     }
+    proxy.workers.all().remove(&id);
+    slot.has_left.cancel();
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -143,8 +161,10 @@ pub async fn join(call: Call, Body(joining): Body<Joining>) -> Answer<Json<Joine
     let worker = joined.ok_or_else(|| Exit::Unknown.because("the proxy is stopping"))??;
     let seat = Seat { worker, in_hand: None, turns: 0, called_at: Instant::now(), _place: place };
     let id = hex::encode(rand::random::<[u8; 8]>());
-    call.proxy.workers.all().insert(id.clone(), Arc::new(Some(seat).into()));
-    tokio::spawn(leave_when_idle(call.proxy, id.clone(), lease));
+    let (must_leave, has_left) = Default::default();
+    let slot = Arc::new(Slot { seat: Some(seat).into(), must_leave, has_left });
+    call.proxy.workers.all().insert(id.clone(), slot.clone());
+    tokio::spawn(keep(call.proxy, id.clone(), slot, lease));
     Ok(Json(Joined { worker: id }))
 }
 
@@ -231,9 +251,9 @@ pub async fn next_turn(
     Body(progress): Body<Progress>,
 ) -> Answer<Response> {
     let gone = || Exit::NotYet.because("there is no such worker, or its lease has ended: join again");
-    let seat = proxy.workers.all().get(&id).cloned().ok_or_else(gone)?;
-    let mut seat = seat.lock().await;
-    let seat = seat.as_mut().ok_or_else(gone)?;
+    let slot = proxy.workers.all().get(&id).cloned().ok_or_else(gone)?;
+    let mut seat = slot.seat.lock().await;
+    let seat = seat.as_mut().filter(|_| !slot.must_leave.is_cancelled()).ok_or_else(gone)?;
     let _called = Called(&mut seat.called_at);
     if progress.done == Some(seat.turns) {
         if let Some(keelway_client::Turn::Claimed(_)) = seat.in_hand {
@@ -250,11 +270,8 @@ pub async fn next_turn(
         if seat.in_hand.is_none() {
             let next = tokio::time::timeout(proxy.context.global.timeout, seat.worker.next());
             if let Some(Ok(next)) = proxy.stop.run_until_cancelled(next).await {
-                (seat.in_hand, seat.turns, kind) = (
-                    next.transpose().inspect_err(|_| drop(proxy.workers.all().remove(&id)))?,
-                    seat.turns + 1,
-                    "ended",
-                );
+                (seat.in_hand, seat.turns, kind) =
+                    (next.transpose().inspect_err(|_| slot.must_leave.cancel())?, seat.turns + 1, "ended");
             }
         }
         proxy.json(&Turn {
@@ -262,7 +279,11 @@ pub async fn next_turn(
             ..seat.in_hand.as_ref().map_or(Turn { kind, ..Turn::default() }, Turn::of)
         })
     };
-    Ok(proxy.budget.with_room(answer).await?)
+    tokio::select! {
+        biased;
+        answer = proxy.budget.with_room(answer) => Ok(answer?),
+        () = slot.must_leave.cancelled() => Err(gone().into()),
+    }
 }
 
 /// Leaves the group. Another worker gets the turn that was not done.
