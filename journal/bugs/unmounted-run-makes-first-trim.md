@@ -13,6 +13,6 @@ A folder now has a random token, and the 16 bytes of each trim's name hold that 
 | A note in the user's home | It misses jobs that run in fresh containers |
 | Only a token | Nothing would tell a deliberate new archive, which now takes another path |
 
-It costs one policy entry for each folder, and a read of the policy at each start. One case cannot be told from a deliberate start: the very first run with `--keep` of this release is also the one without its volume. The entries then lie under the mount point. Copy them, and the token, into the archive.
+It costs one policy entry for each folder, and a read of the policy at each start. The log cannot show that [the very first run](first-run-trims-behind-bare-mount-point.md) lacks its volume.
 
 The test is `nor_does_one_that_would_make_the_first_trim_or_finds_an_archive_under_the_mount_point`.

@@ -21,6 +21,8 @@ pub struct Joined {
     live: Option<Reader>,
     /// The live log's floor, once that has overtaken the reader.
     overtaken: Option<Seq>,
+    /// Whether the last call met an outage, after which neither the folder nor the live read need be the same.
+    was_cut_off: bool,
 }
 
 impl Joined {
@@ -28,6 +30,7 @@ impl Joined {
     pub async fn open(client: &Client, store: Store, mut read: Read) -> Result<Self, Error> {
         let starts = store.starts().await?;
         let first = starts.earliest().ok_or(Error::NoArchive)?;
+        let store = store.pinned()?;
         if read.from == Start::Earliest {
             read.from = Start::At(first);
         }
@@ -67,6 +70,7 @@ impl Joined {
             present_era,
             live: None,
             overtaken: None,
+            was_cut_off: false,
         };
         joined.enter_archive().await?;
         if is_number && present_era.is_some() && joined.walk_to < cursor.seq {
@@ -86,8 +90,21 @@ impl Joined {
         self.live.as_mut().map_or(self.walk.cursor, Reader::cursor)
     }
 
-    /// No entry is lost if the future is dropped.
+    pub fn follows(&self) -> bool {
+        self.read.follow
+    }
+
+    /// No entry is lost if the future is dropped. After an error that [may pass](Error::may_pass), call it again.
     pub async fn next_batch(&mut self) -> Result<Option<Batch>, Error> {
+        if self.was_cut_off {
+            self.store = self.store.pinned()?;
+            self.enter_archive().await?;
+            self.was_cut_off = false;
+        }
+        self.advance().await.inspect_err(|error| self.was_cut_off = error.may_pass())
+    }
+
+    async fn advance(&mut self) -> Result<Option<Batch>, Error> {
         let to = self.read.to.unwrap_or(Seq::MAX);
         loop {
             if let Some(floor) = self.overtaken {
@@ -129,6 +146,9 @@ impl Joined {
 
     async fn enter_archive(&mut self) -> Result<(), Error> {
         let (cursor, starts) = (self.cursor(), self.store.starts().await?);
+        if starts.earliest().is_none() {
+            return Err(Error::Store("the archive has gone from its place: mount its volume again".into()));
+        }
         let next = cursor.seq.saturating_add(1);
         let (era, row_end) = starts.row_of(next).unwrap_or_default();
         let parts = self.store.parts_from(era, next).await?;

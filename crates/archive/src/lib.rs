@@ -7,6 +7,7 @@
 mod archiver;
 mod claims;
 mod error;
+mod folder;
 mod joined;
 mod part;
 mod s3;

@@ -14,14 +14,17 @@ const SOURCES: [&[Key]; 5] = [
     &[Key::MetadataEndpoint],
 ];
 
-const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+/// The library repeats a request under its first signature and credentials, both of which grow old.
+const LONGEST_REPEATS: Duration = Duration::from_secs(10);
 
-/// A request that fails is repeated for as long as `patience`. The caller limits how long one may take.
+/// A request that fails is repeated for up to `patience`, if that is short. The caller makes a new one after that, and
+/// limits how long one may take.
 pub(crate) fn connect(bucket: &str, patience: Duration) -> Result<AmazonS3, Error> {
+    let patience = patience.min(LONGEST_REPEATS);
     let builder = AmazonS3Builder::from_env();
     check_credentials(&builder)?;
     check_endpoint(&builder)?;
-    let max_backoff = (patience / 2).clamp(2 * BackoffConfig::default().init_backoff, LONGEST_BACKOFF);
+    let max_backoff = (patience / 2).max(2 * BackoffConfig::default().init_backoff);
     let backoff = BackoffConfig { max_backoff, ..BackoffConfig::default() };
     builder
         .with_bucket_name(bucket)

@@ -3,12 +3,13 @@
 //! Each era has its own row of parts, `era-E/to-…`. An empty object `starts/era-E-from-N` says where that row begins,
 //! so that the loss of its first parts shows. No object ever gets another meaning, so archivers need no lock.
 
-use crate::{Error, Part, claims::Token, part::Checked, s3};
+use crate::{Error, Part, claims::Token, folder, part::Checked, s3};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream::BoxStream};
+use keelway_client::Tries;
 use keelway_client::format::{Era, NsId, Seq};
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
 
 const STARTS: &str = "starts";
@@ -76,17 +77,25 @@ impl Store {
         Ok(Self { objects, place: prefix.join(ns.to_string()), folder, pin: None, patience, network, ns })
     }
 
-    /// As [`Store::open`], but makes the folders that are missing, for their owner alone.
-    pub fn create(url: &str, network: NsId, ns: NsId, patience: Duration) -> Result<Self, Error> {
+    /// As [`Store::open`], but makes the folders that are missing, for their owner alone. If the log `will_be_trimmed`
+    /// behind the archive, it makes none where a volume may be missing.
+    pub fn create(
+        url: &str,
+        network: NsId,
+        ns: NsId,
+        patience: Duration,
+        will_be_trimmed: bool,
+    ) -> Result<Self, Error> {
         if scheme_of(url).is_none() {
-            let make = || {
-                let folder = std::path::absolute(url)?.join(ns.to_string());
-                let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
-                std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-                let mut parents = folder.ancestors().skip(1).take(missing);
-                parents.try_for_each(|parent| std::fs::File::open(parent)?.sync_all())
-            };
-            make().map_err(|why| Error::Store(format!("cannot make a folder in {url}: {why}")))?;
+            let failed = |why| Error::Store(format!("cannot make a folder in {url}: {why}"));
+            let place = std::path::absolute(url).map_err(failed)?;
+            if will_be_trimmed && let Some(doubt) = folder::doubt_of_volume(&place).map_err(failed)? {
+                return Err(Error::Store(format!(
+                    "{doubt}: mount its volume, or if the archive belongs on this disk, begin it with one run that \
+                     trims nothing (without --keep)"
+                )));
+            }
+            folder::make(&place.join(ns.to_string())).map_err(failed)?;
         }
         Self::open(url, network, ns, patience)
     }
@@ -120,14 +129,12 @@ impl Store {
     /// The parts of `era` that reach entry `seq` or lie after it, in order. Two archivers' parts may overlap.
     pub(crate) async fn parts_from(&self, era: Era, seq: Seq) -> Result<Vec<Part>, Error> {
         let (row, offset) = (self.path(Part::row(era)), self.path(Part::prefix(era, seq)));
-        let listed = self.objects.list_with_offset(Some(&row), &offset);
-        self.names(listed, |name| Part::named(era, name)).await
+        self.names(|| self.objects.list_with_offset(Some(&row), &offset), |name| Part::named(era, name)).await
     }
 
     /// Returns once the store gives the part back.
     pub(crate) async fn put(&self, part: Part, file: Bytes) -> Result<(), Error> {
-        let path = self.path(part);
-        self.within(file.len() as u64, self.objects.put(&path, file.clone().into())).await?;
+        self.put_object(self.path(part), file.clone()).await?;
         match self.get(part).await? {
             kept if kept == file => Ok(()),
             // Another archiver has cut the same entries, under another certificate.
@@ -144,25 +151,28 @@ impl Store {
             let (era, first) = name.strip_prefix("era-")?.split_once("-from-")?;
             Some((era.parse().ok()?, first.parse().ok().filter(|first: &Seq| *first > 0)?))
         };
-        let named = self.names(self.objects.list(Some(&self.path(STARTS))), parse).await?;
+        let named = self.names(|| self.objects.list(Some(&self.path(STARTS))), parse).await?;
         // Of two archivers that began a row, the one that began lower counts.
         Ok(Starts(named.into_iter().rev().collect()))
     }
 
     pub(crate) async fn put_start(&self, era: Era, first: Seq) -> Result<(), Error> {
-        let path = self.path(format!("{STARTS}/{}-from-{first}", Part::row(era)));
-        self.within(0, self.objects.put(&path, Bytes::new().into())).await.map(drop)
+        self.put_object(self.path(format!("{STARTS}/{}-from-{first}", Part::row(era))), Bytes::new()).await
     }
 
     /// Archivers that begin together may each add one.
     pub(crate) async fn tokens(&self) -> Result<Vec<Token>, Error> {
-        self.names(self.objects.list(Some(&self.path(TOKENS))), |name| hex::FromHex::from_hex(name).ok())
+        self.names(|| self.objects.list(Some(&self.path(TOKENS))), |name| hex::FromHex::from_hex(name).ok())
             .await
     }
 
     pub(crate) async fn put_token(&self, token: Token) -> Result<(), Error> {
-        let path = self.path(format!("{TOKENS}/{}", hex::encode(token)));
-        self.within(0, self.objects.put(&path, Bytes::new().into())).await.map(drop)
+        self.put_object(self.path(format!("{TOKENS}/{}", hex::encode(token))), Bytes::new()).await
+    }
+
+    async fn put_object(&self, path: Path, bytes: Bytes) -> Result<(), Error> {
+        let put = || self.within(bytes.len() as u64, self.objects.put(&path, bytes.clone().into()));
+        self.repeat(put).await.map(drop)
     }
 
     async fn check(&self, part: Part, file: Bytes) -> Result<Checked, Error> {
@@ -173,6 +183,10 @@ impl Store {
     }
 
     async fn get(&self, part: Part) -> Result<Bytes, Error> {
+        self.repeat(|| self.get_once(part)).await
+    }
+
+    async fn get_once(&self, part: Part) -> Result<Bytes, Error> {
         let path = self.path(part);
         let get = async {
             match self.objects.get(&path).await {
@@ -188,15 +202,29 @@ impl Store {
     /// Those that parse, in order.
     async fn names<T: Ord>(
         &self,
-        mut listed: BoxStream<'static, object_store::Result<ObjectMeta>>,
+        list: impl Fn() -> BoxStream<'static, object_store::Result<ObjectMeta>>,
         parse: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<T>, Error> {
-        let mut names = Vec::new();
-        while let Some(object) = self.within(0, listed.try_next()).await? {
-            names.extend(object.location.filename().and_then(&parse));
+        let list_once = || async {
+            let (mut listed, mut names) = (list(), Vec::new());
+            while let Some(object) = self.within(0, listed.try_next()).await? {
+                names.extend(object.location.filename().and_then(&parse));
+            }
+            names.sort_unstable();
+            Ok(names)
+        };
+        self.repeat(list_once).await
+    }
+
+    /// Asks a bucket that is down again, under a new signature, for as long as `patience`.
+    async fn repeat<T, F: Future<Output = Result<T, Error>>>(&self, ask: impl Fn() -> F) -> Result<T, Error> {
+        let mut tries = Tries::new(false, self.patience);
+        loop {
+            let answer = ask().await;
+            let is_down = self.folder.is_none() && matches!(answer, Err(Error::Store(_)));
+            let Some(pause) = tries.next_pause(Duration::ZERO).filter(|_| is_down) else { return answer };
+            tokio::time::sleep(pause).await;
         }
-        names.sort_unstable();
-        Ok(names)
     }
 
     /// The last try of a request may begin when `patience` ends, and gets as long again.

@@ -1,15 +1,13 @@
 //! `keelway archive`.
 
 use crate::values::{Age, Size};
-use crate::{context::Context, exit::Exit, print, print::Out};
+use crate::{context::Context, exit::Exit, outage::Patience, print, print::Out};
 use anyhow::Result;
-use keelway_archive::{Archiver, Error, Event, Keep, Part, Store};
+use keelway_archive::{Archiver, Event, Keep, Part, Store};
 use serde_json::json;
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 use tokio::sync::mpsc;
-
-/// The wait before a follow tries again doubles from the first of these up to the second.
-const RETRY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(30));
+use tokio_util::sync::CancellationToken;
 
 #[derive(clap::Args)]
 #[group(id = "archive")]
@@ -44,7 +42,13 @@ impl Args {
             client: context.client()?.clone(),
             access: context.access()?,
             keep: self.keep.map(keep).transpose()?,
-            store: Store::create(&self.to, context.network()?, ns, context.global.timeout)?,
+            store: Store::create(
+                &self.to,
+                context.network()?,
+                ns,
+                context.global.timeout,
+                self.keep.is_some(),
+            )?,
             follow: self.follow,
             part_bytes: self.part_size.0,
             part_age: self.part_age.0,
@@ -62,23 +66,24 @@ impl Args {
 }
 
 /// A follow tries again for ever, once it has reached both the store and the network.
-async fn persist(archiver: &Archiver, report: mpsc::UnboundedSender<Event>) -> Result<(), Error> {
-    let wait = std::sync::Mutex::new(None);
+async fn persist(archiver: &Archiver, report: mpsc::UnboundedSender<Event>) -> Result<()> {
+    let (patience, has_opened) = (patience_of_follow(archiver.follow), Cell::new(false));
     let note = |event| {
-        let mut wait = wait.lock().expect("nothing panics with it");
-        if wait.is_none() || !matches!(event, Event::Opened(_)) {
-            *wait = Some(RETRY.0);
+        if !has_opened.replace(true) || !matches!(event, Event::Opened(_)) {
+            patience.renew();
             _ = report.send(event);
         }
     };
-    loop {
-        let Err(error) = archiver.run(note).await else { return Ok(()) };
-        let pause = *wait.lock().expect("nothing panics with it");
-        let Some(pause) = pause.filter(|_| archiver.follow && error.may_pass()) else { return Err(error) };
-        *wait.lock().expect("nothing panics with it") = Some((2 * pause).min(RETRY.1));
-        print::note(format_args!("{error}. Trying again in {}.", humantime::format_duration(pause)));
-        tokio::time::sleep(pause).await;
-    }
+    let run = async || match archiver.run(note).await {
+        Err(outage) if has_opened.get() => Err(outage.into()),
+        ended => Ok(ended),
+    };
+    Ok(patience.outlast(run).await??)
+}
+
+/// Anything but a follow has had its time-out within each request.
+pub fn patience_of_follow(follow: bool) -> Patience {
+    Patience::new(follow, Duration::ZERO, CancellationToken::new())
 }
 
 fn show(event: Event, out: &mut Out) -> Result<()> {

@@ -212,7 +212,11 @@ impl Feed {
                 let batch = reader.next_batch().await.transpose()?;
                 batch.map(|batch| Turn::Entries(as_app_batch(batch)))
             }
-            Origin::Archived(reader) => reader.next_batch().await?.map(as_app_batch).map(Turn::Entries),
+            Origin::Archived(reader) => {
+                let patience = super::archive::patience_of_follow(reader.follows());
+                let batch = patience.outlast(async || Ok(reader.next_batch().await?)).await?;
+                batch.map(as_app_batch).map(Turn::Entries)
+            }
             Origin::App(reader) => reader.next().await.transpose()?,
             Origin::Group(worker) => worker.next().await.transpose()?,
         };

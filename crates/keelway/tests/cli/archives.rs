@@ -142,6 +142,22 @@ fn nor_does_one_that_would_make_the_first_trim_or_finds_an_archive_under_the_mou
 }
 
 #[test]
+fn nor_does_the_very_first_run() {
+    let shell = Shell::with_network(3);
+    shell.ok("keelway ns create lot; keelway write lot 1; mkdir -m 700 point; ln -s point link");
+    for place in ["point", "point/history", "point/history/lots", "link/history", "absent/history"] {
+        shell.fails(1, &format!("keelway archive lot --to {place} --keep 0B"), "mount its volume");
+    }
+    shell.ok("[[ -z $(ls -A point) && ! -e absent ]]");
+    assert_eq!(shell.data("keelway read lot"), ["1"]);
+    shell.ok(
+        "keelway archive lot --to point/history/lots; keelway archive lot --to point/history/lots --keep 0B",
+    );
+    assert!(shell.data("keelway read lot").is_empty());
+    assert_eq!(shell.data("keelway read lot --archive point/history/lots"), ["1"]);
+}
+
+#[test]
 fn a_new_archive_may_trim_a_log_that_has_only_aged() {
     let shell = Shell::with_network(3);
     shell.ok("keelway ns create lot --max-age 1s; keelway write lot 1");
@@ -170,6 +186,47 @@ fn a_follow_stores_nothing_while_its_folder_is_away() {
     assert_eq!(archiver.next().unwrap()["last_seq"], 33);
     shell.ok("keelway ns trim lot --below 34");
     assert_eq!(shell.data(READ), numbers(1..=32));
+}
+
+#[test]
+fn a_following_reader_outlasts_the_loss_of_its_folder_and_of_the_nodes() {
+    let (shell, _) = three_parts();
+    shell.ok("keelway write lot 31");
+    let sink = "cat >>got; until [ -e go ]; do sleep 0.05; done";
+    let _reader = shell
+        .start(&format!("keelway pipe lot --archive vault --follow --timeout 3s --exec '{sink}' 2>said"));
+    let until = |test: &str| shell.ok(&format!("until {test}; do ((SECONDS < 60)); sleep 0.05; done"));
+    until("[[ -s got ]]");
+    shell.ok("keelway dev stop; mv vault volume; mkdir vault; touch go");
+    until("grep -q 'mount its volume.*Trying again' said");
+    shell.ok("mv -T volume vault");
+    until("grep -v 'mount its volume\\|taken its place' said | grep -q 'Trying again'");
+    shell.ok("keelway dev --detach");
+    until(r#"grep -q '"data":"31"' got"#);
+    shell.ok(r#"jq -r 'select(.kind == "data").data' got | cmp - <(seq 31)"#);
+}
+
+#[test]
+fn a_request_to_a_bucket_that_is_down_is_signed_anew() {
+    let (shell, runtime) = (Shell::with_network(3), tokio::runtime::Runtime::new().unwrap());
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (address, first) = (listener.local_addr().unwrap(), std::sync::Arc::new(std::sync::OnceLock::new()));
+    let answer = async move |headers: axum::http::HeaderMap| {
+        if *first.get_or_init(|| headers["x-amz-date"].clone()) == headers["x-amz-date"] {
+            (axum::http::StatusCode::SERVICE_UNAVAILABLE, "<Code>SlowDown</Code>")
+        } else {
+            (axum::http::StatusCode::NOT_FOUND, "<Code>NoSuchBucket</Code>")
+        }
+    };
+    runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let env = format!(
+        "AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b AWS_ALLOW_HTTP=true AWS_ENDPOINT=http://{address}"
+    );
+    shell.fails(
+        1,
+        &format!("keelway ns create lot >&2; {env} keelway archive lot --to s3://vault"),
+        "no such bucket",
+    );
 }
 
 #[test]
