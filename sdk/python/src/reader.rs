@@ -227,16 +227,17 @@ impl Feed {
         Ok(())
     }
 
-    /// `given` is an ID, or the name that the namespace was read by.
-    fn drop(&self, given: &str) {
+    /// `meant` has the namespace that one name stands for under each of the readers' keys.
+    fn drop(&self, meant: Vec<Subject>) -> PyResult<()> {
         let mut turns = self.turns();
-        let by_name =
-            || turns.sources.iter().find(|(_, (_, one))| one.subject.given == given).map(|(ns, _)| *ns);
-        if let Some((_, source)) =
-            given.parse().ok().or_else(by_name).and_then(|ns| turns.sources.remove(&ns))
-        {
-            source.close();
+        match Vec::from_iter(meant.iter().filter(|one| turns.sources.contains_key(&one.ns)))[..] {
+            [] => {}
+            [one] => turns.sources.remove(&one.ns).into_iter().for_each(|(_, source)| source.close()),
+            [Subject { given, .. }, ..] => {
+                return Err(PyValueError::new_err(format!("it reads several keys' {given:?}: give the ID")));
+            }
         }
+        Ok(())
     }
 
     fn stay_open(&self) {

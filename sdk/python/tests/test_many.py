@@ -163,3 +163,15 @@ def test_a_reader_adds_and_drops_namespaces_while_its_loop_waits(client: Client)
         assert (next(reader).data, reader.cursor[:66]) == (b"earlier", f"{kept}:2")
         rest = threads.submit(list, reader)
     assert rest.result() == []
+
+
+def test_a_namespace_that_is_read_by_its_id_is_dropped_by_its_name(client: Client) -> None:
+    left, added, kept = (client.create(f"named {number}") for number in range(3))
+    with keelway.merge(client.read([left, kept], "next", follow=True)) as reader:
+        reader.add(client.read(added, "next", follow=True))
+        for name in "named 0", "named 1", "never read":
+            reader.drop(name)
+        assert [line[:64] for line in reader.cursor.split()] == [kept]
+        for ns in left, added, kept:
+            client.write(ns, "bid")
+        assert next(reader).ns == kept

@@ -36,7 +36,7 @@ import { type ChangeAt, type GrantsAt, type Head, type Numbers } from "./points.
 import { plainChange, plainGrants, plainNumbers } from "./points.js";
 import { fetchPolicy, type Policy } from "./policy.js";
 import { type Access, TIME } from "./queries.js";
-import { parseCursor, Reader } from "./reader.js";
+import { optionsForAdd, parseCursor, Reader } from "./reader.js";
 import { datedReceipt } from "./receipt.js";
 import { recover, type Recovered } from "./recovery.js";
 import { namingWhatWasKept, resumption } from "./resumption.js";
@@ -574,7 +574,7 @@ export class Client {
       follows: options.follow === true,
       onError: options.onError,
       id: (ns) => this.id(ns),
-      plan: (ns, own) => this.plan(ns, { ...options, ...own }),
+      plan: (ns, own, wasDropped) => this.plan(ns, optionsForAdd(options, own, wasDropped)),
     });
   }
 

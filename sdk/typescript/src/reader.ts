@@ -50,7 +50,22 @@ export interface More {
   follows: boolean;
   onError: ((error: ReadError) => void) | undefined;
   id(ns: string): string;
-  plan(ns: string, options: ReadOptions): Promise<{ spans: Map<string, Span>; access: Access }>;
+  plan(
+    ns: string,
+    options: ReadOptions,
+    wasDropped: boolean,
+  ): Promise<{ spans: Map<string, Span>; access: Access }>;
+}
+
+/**
+ * How a namespace is added to a reader that was opened with `options`. A place from before a drop gives way to any
+ * start, except to the reader's own if that would repeat even more.
+ */
+export function optionsForAdd(options: ReadOptions, own: ReadOptions, wasDropped: boolean): ReadOptions {
+  const { resume, savedAs, ...others } = options;
+  const startsLate = typeof options.from === "string" && options.from !== "earliest";
+  const hasStart = startsLate || (own.from ?? own.since ?? own.resume) !== undefined;
+  return { ...others, ...(wasDropped && hasStart ? {} : { resume, savedAs }), ...own };
 }
 
 export class Reader implements AsyncIterable<Entry> {
@@ -59,6 +74,10 @@ export class Reader implements AsyncIterable<Entry> {
 
   /** By namespace, also while they start. */
   private readonly feeds = new Map<string, Feed>();
+  /** The calls of `add` that are under way, by namespace. */
+  private readonly adding = new Map<string, object>();
+  /** The namespaces that were dropped, and have not started since. */
+  private readonly dropped = new Set<string>();
   /** Whether it waits for more namespaces when it has none left. */
   private staysOpen = false;
   private hasBegun = false;
@@ -98,7 +117,7 @@ export class Reader implements AsyncIterable<Entry> {
 
   /**
    * Reads one more namespace, also while the loop waits. It takes the reader's options, unless these replace them, and
-   * throws if it cannot start. From now on the loop ends only with `close`.
+   * throws if it cannot start. A later `drop` calls it off. From now on the loop ends only with `close`.
    */
   async add(
     ns: string,
@@ -106,16 +125,29 @@ export class Reader implements AsyncIterable<Entry> {
   ): Promise<void> {
     only(options, "from", "since", "resume", "key", "token");
     this.staysOpen = true;
-    const [id, { spans, access }] = [this.more!.id(ns), await this.more!.plan(ns, options)];
-    if (this.isClosed) throw new ReadError("stopped", id);
-    if (this.feeds.has(id)) throw new TypeError(`the reader has ${id} already: drop it first`);
-    await this.start(id, spans.get(id)!, access);
+    const [id, call] = [this.more!.id(ns), {}];
+    if (this.feeds.has(id) || this.adding.has(id))
+      throw new TypeError(`the reader has ${id} already: drop it first`);
+    this.adding.set(id, call);
+    const isWanted = () => this.adding.get(id) === call;
+    try {
+      const { spans, access } = await this.more!.plan(id, options, this.dropped.has(id));
+      if (this.isClosed) throw new ReadError("stopped", id);
+      if (isWanted()) await this.start(id, spans.get(id)!, access);
+      if (isWanted()) this.dropped.delete(id);
+    } catch (error) {
+      if (isWanted()) throw error;
+    } finally {
+      if (isWanted()) this.adding.delete(id);
+    }
   }
 
   /** Gives nothing more of a namespace, and forgets its place. From now on the loop ends only with `close`. */
   drop(ns: string): void {
     const id = this.more!.id(ns);
     this.staysOpen = true;
+    this.adding.delete(id);
+    this.dropped.add(id);
     this.progress.delete(id);
     this.end(this.feeds.get(id));
   }

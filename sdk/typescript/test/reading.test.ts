@@ -239,3 +239,30 @@ test("a reader adds and drops namespaces, and outlasts the loss of one", async (
   reader.close();
   assert.ok(!(await waiting));
 });
+
+test("a drop calls off an add that is under way, and a later add does not go back to the old place", async (t) => {
+  const bus = await client(t);
+  const [room, other] = [await bus.create("come and go"), await bus.create("come and stay")];
+  const before = await bus.read(room, { from: "next" });
+  const reader = await bus.read(other, { follow: true, from: "next", resume: before.cursor() });
+  before.close();
+  const entries = reader[Symbol.asyncIterator]();
+  const next = async () => (await entries.next()).value?.text;
+
+  for (const pauseMs of [undefined, 0, 1, 2]) {
+    const adding = reader.add(room);
+    if (pauseMs !== undefined) await sleep(pauseMs);
+    reader.drop(room);
+    await adding;
+    saved(await bus.write(room, "unwanted"));
+    saved(await bus.write(other, "wanted"));
+    assert.equal(await next(), "wanted");
+    assert.ok(!reader.cursor().includes(room));
+  }
+  const first = reader.add(room);
+  reader.drop(room);
+  await Promise.all([first, reader.add(room)]);
+  saved(await bus.write(room, "new"));
+  assert.equal(await next(), "new");
+  reader.close();
+});

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import re
 from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
@@ -16,7 +15,7 @@ from ._arguments import EVERY_ROLE, Role, batch_of, many, owners_of
 from ._closing import Closing
 from ._exit import settle_when_worker_ends
 from ._native import AppRights, Connection, Feed, Head, Key, Lag, Places, Policy, Saved, Task, namespace_id
-from ._streams import AsyncWriter, OnError, Reader, Writer
+from ._streams import ID, AsyncWriter, OnError, Owner, Reader, Writer
 from ._tasks import awaiting, blocking, finish, taking
 
 if TYPE_CHECKING:
@@ -25,8 +24,6 @@ if TYPE_CHECKING:
 Start: TypeAlias = int | Literal["earliest", "last", "last-data", "next"]
 Point: TypeAlias = int | str | Saved | Head
 Resume: TypeAlias = str | os.PathLike[str] | None
-
-_ID = re.compile("[0-9a-fA-F]{64}")
 
 
 class _Operations:
@@ -81,7 +78,10 @@ class _Operations:
         return last[1]
 
     def _id(self, ns: str) -> str:
-        return ns.lower() if _ID.fullmatch(ns) else self.namespace(ns)
+        return ns.lower() if ID.fullmatch(ns) else self.namespace(ns)
+
+    def _owners(self) -> list[Owner]:
+        return [] if self.key is None else [(self.network, self.key.public)]
 
     def _signer(self, key: Key | None) -> Key:
         if (key := key or self.key) is None:
@@ -448,7 +448,9 @@ class Client(_Operations):
 
         Several namespaces are opened together and read as `merge` does, with its `on_error`."""
         return Reader(
-            self._read(ns, key, token, resume, (start, to, follow, wait, since, latest)).wait(), on_error
+            self._read(ns, key, token, resume, (start, to, follow, wait, since, latest)).wait(),
+            on_error,
+            self._owners(),
         )
 
     def closing(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Closing:
@@ -574,6 +576,7 @@ class AsyncClient(_Operations):
         return Reader(
             await finish(self._read(ns, key, token, resume, (start, to, follow, wait, since, latest))),
             on_error,
+            self._owners(),
         )
 
     async def closing(self, ns: str, *, key: Key | None = None, token: str | None = None) -> Closing:

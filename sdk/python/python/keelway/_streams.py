@@ -4,19 +4,24 @@ from __future__ import annotations
 
 import asyncio
 import os
+import re
 from collections.abc import Callable, Coroutine, Generator, Iterable
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 from ._arguments import batch_of
 from ._errors import ReadError
 from ._files import replace_cursor
-from ._native import Entry, Feed, Lane, Outcome, Saved, Task
+from ._native import Entry, Feed, Lane, Outcome, Saved, Task, namespace_id
 from ._tasks import finish, is_time_to_give_way
 
 if TYPE_CHECKING:
     from typing_extensions import Self
 
 OnError: TypeAlias = Callable[[ReadError], object] | None
+# A network and a public key, which together turn a name into an ID.
+Owner: TypeAlias = tuple[str, str]
+
+ID = re.compile("[0-9a-fA-F]{64}")
 
 
 def _raise(error: ReadError) -> None:
@@ -29,8 +34,9 @@ class Reader:
     It fetches a bounded amount ahead, so it may be left unread for any time.
     """
 
-    def __init__(self, feed: Feed, on_error: OnError = None) -> None:
+    def __init__(self, feed: Feed, on_error: OnError = None, owners: Iterable[Owner] = ()) -> None:
         self._feed = feed
+        self._owners = frozenset(owners)
         self._on_error = on_error or _raise
 
     @property
@@ -49,12 +55,16 @@ class Reader:
         loop ends only with `close`."""
         self._feed.stay_open()
         self._feed.add(reader._feed)
+        self._owners |= reader._owners
 
     def drop(self, ns: str) -> None:
         """Gives nothing more of a namespace, and forgets its place. From now on the loop ends only with
         `close`."""
+        ids = [ns.lower()] if ID.fullmatch(ns) else [namespace_id(*owner, ns) for owner in self._owners]
+        if not ids:
+            raise ValueError("names of namespaces need a key: connect with key=..., or give the ID")
         self._feed.stay_open()
-        self._feed.drop(ns)
+        self._feed.drop([{"ns": one, "given": ns} for one in ids])
 
     def save(self, path: str | os.PathLike[str]) -> None:
         """Puts the cursor in a file, durably, beside the places of other namespaces that are there. A read
@@ -109,7 +119,8 @@ def merge(*readers: Reader, on_error: OnError = None) -> Reader:
     One namespace's `ReadError` ends only that namespace. It goes to `on_error`, or else it is raised,
     and iterating again goes on with the others.
     """
-    return Reader(Feed.merge([reader._feed for reader in readers]), on_error)
+    owners = (owner for reader in readers for owner in reader._owners)
+    return Reader(Feed.merge([reader._feed for reader in readers]), on_error, owners)
 
 
 class Pending:
