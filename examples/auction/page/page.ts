@@ -1,6 +1,6 @@
 /** A bidder's page. It signs with a key that never leaves the browser, and talks to the nodes itself. */
 
-import { connect, type Written } from "keelway";
+import { type Client, connect, type Options, type Written } from "keelway";
 import { browserKey, browserStore } from "keelway/browser";
 import { BID_LIFETIME_MS, Bidder, fetchVenue } from "../src/bidder.js";
 import {
@@ -25,15 +25,19 @@ import {
   showName,
   showPrice,
   showTrouble,
+  TRY_AGAIN,
 } from "./view.js";
 
 const CLOCK_EVERY_MS = 250;
+const CONNECT_AGAIN_MS = 1_000;
 
 const [name, amount] = [element<HTMLInputElement>("#name"), element<HTMLInputElement>("#amount")];
 const button = element<HTMLButtonElement>("button");
 
-const NOT_SENT = "Not sent: the auction house is out of reach or busy. Try again";
-const LAPSED = "Not placed: it was not accepted in time. Try again";
+const NOT_SENT = `Not sent: the auction house is out of reach or busy${TRY_AGAIN}`;
+const LAPSED = `Not placed: it was not accepted in time${TRY_AGAIN}`;
+const LAPSED_AND_CLOSED = "Not placed: it was not accepted in time, and the lot is now closed";
+const WITHDRAWN = "Not placed: the house has withdrawn your right to bid";
 const LOST = "Not placed: a recovery of the lot has lost it";
 const REFUSALS: Record<string, string> = {
   expired: LAPSED,
@@ -43,12 +47,28 @@ const REFUSALS: Record<string, string> = {
   revoked: "Not placed: the house has barred you",
 };
 
-function describe(settled: Written): Fate {
+/** A closed lot refuses every bid as closed, also one that `hasLapsed` long before that. */
+function describe(settled: Written, hasLapsed = false): Fate {
   if (settled.outcome === "saved") return { seq: settled.seq, era: settled.era ?? 0 };
+  if (settled.reason === "withdrawn") return { trouble: WITHDRAWN };
   if (settled.outcome !== "refused") return { trouble: NOT_SENT };
+  if (settled.reason === "closed" && hasLapsed) return { trouble: LAPSED_AND_CLOSED };
   // The same amount was already saved, in other bytes.
   if (settled.reason === "conflict") return { seq: settled.at };
   return { trouble: REFUSALS[settled.reason] ?? "Not placed: the house refused it" };
+}
+
+/** Waits for as long as no node answers. */
+async function connectPatiently(options: Options): Promise<Client> {
+  for (;;) {
+    try {
+      return await connect(options);
+    } catch (error) {
+      if (error instanceof TypeError) throw error;
+      console.warn(error);
+      await new Promise((resolve) => setTimeout(resolve, CONNECT_AGAIN_MS));
+    }
+  }
 }
 
 async function main(): Promise<void> {
@@ -57,7 +77,7 @@ async function main(): Promise<void> {
   const history = new History(venue.bids, () => changed());
   // The bids are this browser's own record, so they are shown even if no node answers.
   changed();
-  const client = await connect({
+  const client = await connectPatiently({
     urls: venue.urls,
     network: venue.network,
     key,
@@ -98,7 +118,10 @@ async function main(): Promise<void> {
     latest = bid.amount;
     history.record({ ...bid, tab, deadline });
     const placing = mayBeSent ? bidder.pursue(bid, deadline) : bidder.bid(bid, deadline);
-    const fate = await placing.then(describe, (error): Fate => (console.warn(error), { trouble: NOT_SENT }));
+    const fate = await placing.then(
+      (settled) => describe(settled, client.time() > deadline),
+      (error): Fate => (console.warn(error), { trouble: NOT_SENT }),
+    );
     // A failure says nothing of a later try at the same amount.
     if (fate.seq !== undefined || history.bid(bid.amount)?.deadline === deadline)
       history.record({ ...bid, era, ...fate });

@@ -21,6 +21,9 @@ function row(text: string, amount: number, tone: string): HTMLElement {
   return item!;
 }
 
+/** The end of a bid's trouble that holds only while the lot is open. */
+export const TRY_AGAIN = ". Try again";
+
 const TROUBLES = {
   stalled: `Stalled: too few of the lot's nodes answer. A bid lapses after ${BID_LIFETIME_MS / 1000} seconds, and the clock runs on`,
   behind: "Delayed: bids are saved, but the price does not show the latest",
@@ -120,11 +123,13 @@ export interface Scene {
   price?: Price | undefined;
 }
 
-function fate(bid: Mine, { me, now = 0, price }: Scene): { text: string; tone: string } {
+function fate(bid: Mine, { me, now, price }: Scene): { text: string; tone: string } {
   const { seq, era = 0, trouble, amount, deadline = 0 } = bid;
-  if (trouble) return { text: trouble, tone: "bad" };
-  if (seq === undefined)
+  if (trouble) return { text: price?.closed ? trouble.replace(TRY_AGAIN, "") : trouble, tone: "bad" };
+  if (seq === undefined) {
+    if (now === undefined) return { text: "Not known until a node answers…", tone: "quiet" };
     return { text: now > deadline ? "Asking whether it arrived in time…" : "Sending…", tone: "quiet" };
+  }
   const [note, lead] = [`Saved as number ${seq}`, price?.leads[0]];
   // A recovery can give a bid's number to another, so only its key and write ID say which bid leads.
   if (price && lead?.key === me && bidId(lead) === bidId(bid))

@@ -117,9 +117,13 @@ export class Bidder {
     return this.client.write(this.venue.bids, JSON.stringify(bid), { ...options, id: bidId(bid) });
   }
 
-  /** Sends the same bytes again until they are saved or refused, as they are at the latest after their deadline. */
+  /**
+   * Sends the same bytes again until they are saved or refused, as they are at the latest after their deadline. Only a
+   * withdrawal ends that sooner, since no sign-up undoes it.
+   */
   private async settle(written: Written): Promise<Written> {
     while ((written.outcome === "unknown" || written.outcome === "not_yet") && written.write) {
+      if (written.reason === "withdrawn") break;
       await sleep(RESEND_MS);
       written = await this.client.submit(written.write);
     }

@@ -27,5 +27,5 @@ export async function startDevnet(nodes: 3 | 5 | 7) {
     keelway("dev", "stop");
     rmSync(home, { recursive: true });
   });
-  return { options: await profile("dev", home), nodes: started.nodes };
+  return { options: await profile("dev", home), nodes: started.nodes, home, keelway };
 }

@@ -29,13 +29,15 @@ const { bidders, seconds, extend, port, ...chosen } = program.opts<{
 }>();
 const fail = (error: Error) => program.error(`error: ${error.message}`);
 
-const { options, nodes } = chosen.profile
-  ? { options: await profile(chosen.profile).catch(fail), nodes: [] }
+const { options, nodes, home } = chosen.profile
+  ? { options: await profile(chosen.profile).catch(fail), nodes: [], home: "" }
   : await startDevnet(5).catch(fail);
 const house = await openHouse(options, seconds, port, extend).catch(fail);
 console.log(`Bid at ${house.url} in the next ${seconds} s.`);
 if (nodes.length > 0) console.log("The auction goes on if you kill any two of its nodes:");
-for (const { url, pid } of nodes) console.log(`  ${url}  kill -9 ${pid}`);
+for (const { name, url, pid } of nodes) console.log(`  ${name}  ${url}  kill -9 ${pid}`);
+if (home)
+  console.log(`To start one again: ${process.env.KEELWAY_BIN ?? "keelway"} --home ${home} dev start NAME`);
 
 const [{ leads, bids }] = await Promise.all([house.result, simulateCrowd(house.url, bidders)]);
 const sale =

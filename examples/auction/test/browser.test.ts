@@ -1,6 +1,8 @@
 /** The real page in headless Chromium, against real nodes. SCREENSHOTS names a folder for pictures of it. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:net";
 import { join } from "node:path";
 import { after, type TestContext } from "node:test";
 import { connect, Key, saved } from "keelway";
@@ -8,7 +10,7 @@ import { chromium, type Page } from "playwright-core";
 import which from "which";
 import { conduct, hammer, openLot } from "../src/auctioneer.js";
 import { fetchVenue } from "../src/bidder.js";
-import { startDevnet } from "../src/devnet.js";
+import { type Node, startDevnet } from "../src/devnet.js";
 import { openHouse } from "../src/house.js";
 import { dollars, parseBid } from "../src/rules.js";
 import { serve } from "../src/server.js";
@@ -16,9 +18,10 @@ import { test } from "./limited.js";
 
 /** The first byte of a request for the newest entry. */
 const NEWEST = 7;
+const BLOCK_PORTS = 64;
 const MARKUP = "<img src=x onerror=alert(1)><b>Bidder";
 
-const { options, nodes } = await startDevnet(7);
+const { options, nodes, keelway } = await startDevnet(7);
 const auditor = await connect(options);
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? (await which("chromium")),
@@ -361,6 +364,66 @@ test("a bid whose time ran out is not placed on the next visit, and is shown mea
   assert.deepEqual(await loggedBids(house.room.bids), [[first, 450]]);
   await bid(page, 500);
   await numberOf(page, 500);
+});
+
+test("a bid that lapsed before the close is not told that it came after it", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  const link = await cuttable(page);
+  await page.getByLabel("Your name").fill("Bidder A");
+  await bid(page, 450);
+  await numberOf(page, 450);
+  link.isCut = true;
+  await bid(page, 500);
+  await page.locator("#mine").getByText("Asking whether it arrived in time").waitFor({ timeout: 60_000 });
+  await house.hammer();
+  link.isCut = false;
+  await page.reload();
+  const fate = page.locator("#mine li", { hasText: "$500" }).locator(".bad");
+  assert.equal(await fate.innerText(), "Not placed: it was not accepted in time, and the lot is now closed");
+});
+
+test("a bidder whose right is withdrawn is told so, and not to try again", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  await bid(page, 450);
+  const from = await numberOf(page, 450);
+  for await (const { signer } of await auditor.read(house.room.bids, { from, to: from }))
+    await auditor.app(house.room.app).withdraw(signer);
+  await bid(page, 500);
+  const fate = page.locator("#latest.bad");
+  assert.equal(await fate.innerText(), "$500: Not placed: the house has withdrawn your right to bid");
+});
+
+test("a page that is reloaded while all nodes are down goes on once they are back", async (t) => {
+  const house = await open(t);
+  const page = await visit(t, house.url, "Bidder A");
+  await bid(page, 450);
+  await numberOf(page, 450);
+  // Whoever listens on the first port of a block keeps other networks off it while all its nodes are down.
+  const port = Number(new URL(nodes[0]!.url).port);
+  const claim = createServer().listen(port - (port % BLOCK_PORTS), "127.0.0.1");
+  t.after(() => claim.close());
+  await once(claim, "listening");
+  keelway("dev", "stop");
+  try {
+    await bid(page, 500);
+    await page.clock.install();
+    await page.reload();
+    await page.getByText("Not known until a node answers").waitFor();
+    const gaveUp = page.waitForEvent("console", (message) => message.text().includes("cannot connect"));
+    await page.clock.fastForward(40_000);
+    await gaveUp;
+  } finally {
+    keelway("dev", "--detach");
+    Object.assign(nodes, (JSON.parse(keelway("dev", "status", "--json")) as { nodes: Node[] }).nodes);
+  }
+  await page.locator("#connection", { hasText: "Connected" }).waitFor();
+  const row = page.locator("#mine li", { hasText: "$500" });
+  const isSaved = /Saved/.test(
+    await row.getByText(/Saved|not accepted in time/).innerText({ timeout: 60_000 }),
+  );
+  assert.equal((await loggedBids(house.room.bids)).length, isSaved ? 2 : 1);
 });
 
 test("a bid that was sent is not called unsent when a later sign-up fails", async (t) => {
