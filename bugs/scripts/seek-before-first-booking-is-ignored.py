@@ -12,7 +12,8 @@ with Network() as net, Postgres() as db:
     net.ok("pipe", "lot", "--cursor", "place", "--exec", "true")
     cursor = (net.home / "place").read_text().strip()
     new = list(save(net, "new", 1, "lot").values())
-    code = net.text("pipe", "lot", "--group", "books", "--seek", cursor.rpartition(":")[0] if CONTROL else cursor)[0]
+    place = cursor.rpartition(":")[0] if CONTROL else cursor
+    code = net.text("pipe", "lot", "--group", "books", "--new", "--seek", place)[0]
     behind = lag(net, "books", "lot").get("lag")
     net.ok("pipe", "lot", "--group", "books", "--to", db.url)
     rows = db.data()

@@ -352,6 +352,19 @@ fn a_batch_is_split_until_the_webhook_takes_its_size() {
 }
 
 #[test]
+fn a_seek_begins_a_group_only_if_asked_to() {
+    let shell = with_lots(1);
+    let lot = text(&shell.json(0, "keelway ns show lot1")["ns"]);
+    shell.ok("keelway write lot1 old; keelway write lot1 new");
+    let pipe = "keelway pipe lot1 --group boosk";
+    for _ in 0..2 {
+        shell.fails(5, &format!("{pipe} --seek {lot}:2"), "no group of that name");
+    }
+    shell.ok(&format!("{pipe} --seek {lot}:1 --new; {pipe} --seek {lot}:2"));
+    assert_eq!(shell.data(&format!("{pipe} --exec cat")), ["new"]);
+}
+
+#[test]
 fn a_seek_ends_the_tries_of_a_batch_that_the_webhook_cannot_take() {
     let (shell, (url, bodies, _server)) =
         (with_lots(1), webhook(|_, body| if body.contains("poison") { 500 } else { 200 }));

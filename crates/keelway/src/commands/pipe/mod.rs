@@ -69,6 +69,9 @@ pub struct Args {
     /// Only move the group to these places, each as NAMESPACE:NUMBER of the last entry to pass over, with @ERA after a recovery
     #[arg(long, value_name = "CURSOR", num_args = 1.., requires = "group", conflicts_with_all = ["exec", "to", "follow", "lag"])]
     seek: Vec<Cursor>,
+    /// Let --seek create the group, which then begins at those places
+    #[arg(long, requires = "seek")]
+    new: bool,
 }
 
 /// A sink's failure that one of the entries may have caused.
@@ -92,7 +95,13 @@ impl Args {
         match &group {
             Some(group) if self.lag => return lag::show(context, group, out).await,
             Some(group) if !self.seek.is_empty() => {
-                context.client()?.seek(group, &self.seek).await?;
+                let client = context.client()?;
+                if !self.new && client.head(group.id(client), context.access()?).await?.item.size == 0 {
+                    bail!(Exit::NotYet.because(
+                        "this key has no group of that name there: check --group, --app and --key, or add --new to begin one"
+                    ));
+                }
+                client.seek(group, &self.seek).await?;
                 return Ok(Exit::Done);
             }
             _ => {}
