@@ -33,6 +33,9 @@ pub(crate) struct Place(Sender, Topic);
 impl Place {
     pub fn of(sender: Sender, request: &Request) -> Self {
         match request {
+            _ if !keelway_marks::rule("core.intake_takes_turns") => {
+                Self(Sender::Client(keelway_peer::Session(0)), Topic::Queries)
+            }
             Request::Write { write, .. } if may_be_urgent(write) => {
                 let topic = if is_long_list(write) { Topic::LongRevocations } else { Topic::Changes };
                 Self(sender, topic(write.body.ns))

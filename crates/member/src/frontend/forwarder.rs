@@ -8,7 +8,7 @@ use crate::host::Host;
 use keelway_flow::Bundle;
 use keelway_format::wire::Request;
 use keelway_format::{Decline, Member, PublicKey, Refusal, limits};
-use keelway_marks::mark;
+use keelway_marks::{mark, rule};
 use keelway_peer::{Forwarded, OVERHEAD_BYTES, Throttle, request_bytes};
 use keelway_raft::Term;
 use keelway_roster::Site;
@@ -52,7 +52,7 @@ impl Forwarder {
         }
         let is_ticket = matches!(request.request, Request::Ticket(_));
         let is_owed = self.tickets > 0 && (!is_ticket || self.tickets < TICKETS_PAST_CREDIT);
-        if self.taken - self.confirmed >= credit as u64 && !is_owed {
+        if self.taken - self.confirmed >= credit as u64 && !is_owed && rule("core.forwarding_needs_credit") {
             mark("core.forwarder_full");
             return Err(Decline::Busy { retry_ms: FULL_RETRY_MS });
         }

@@ -210,6 +210,7 @@ impl Queues {
         let held = queue.map_or(0, |queue| queue.bytes);
         let (is_new, app) = match &queue {
             Some(queue) => (false, queue.app),
+            None if !keelway_marks::rule("core.apps_take_turns") => (true, PublicKey::default()),
             None => (true, app().unwrap_or_else(|| stand_in(&ask))),
         };
         let write = write_of(&ask);
@@ -275,7 +276,12 @@ impl Queues {
 
     /// Has a queue that waited for `ns` to wake take its app's turns from now on.
     fn rehome(&mut self, ns: NsId, spaces: &Spaces) {
-        let is_due = |queue: &&mut Queue| queue.blocked && queue.asks().next().is_some();
+        let is_due = |queue: &&mut Queue| {
+            queue.blocked
+                && queue.asks().next().is_some()
+                && keelway_marks::rule("core.apps_take_turns")
+                && keelway_marks::rule("core.woken_namespaces_join_their_app")
+        };
         let Some((queue, policy)) = self.queues.get_mut(&ns).filter(is_due).zip(spaces.policy(ns)) else {
             return;
         };

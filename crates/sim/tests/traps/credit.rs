@@ -15,7 +15,6 @@ use rayon::prelude::*;
 fn scarce() -> Plan {
     let mut plan = busy(plan().near(B, [D]));
     (plan.tuning.first_credit_bytes, plan.tuning.batch_bytes) = (8 * 512, 4 * 512);
-    plan.tuning.batches_in_flight = 16;
     plan
 }
 
@@ -67,7 +66,7 @@ fn no_credit_is_lost_or_made_up_by_a_failover_a_move_or_a_broken_link() {
             let mut stage = Stage::with(scarce())?;
             let user = stage.via(D);
             expect(credit_at_rest(&mut stage, user)? == 8, "D has credit for eight")?;
-            let bids = flood(&mut stage, user, 1200);
+            let bids = flood(&mut stage, user, 3600);
             stage.run_for(ms(10))?;
             fault(&mut stage)?;
             let bids = outcomes(&mut stage, bids)?;
@@ -132,7 +131,7 @@ fn a_follower_puts_only_so_much_on_its_link_to_the_leader() {
         expect(bids.iter().all(|bid| matches!(bid, Outcome::Saved(_))), "all are saved")?;
         stage.end()
     };
-    holds(|| heedless(script));
+    needs("core.forwarding_needs_credit", "five bids", || heedless(script));
 }
 
 /// No client asks again, and steady traffic keeps the gateways from giving up on the committee as a whole.

@@ -270,18 +270,17 @@ fn writes_keep_their_order_when_their_member_or_leader_dies() {
         holds(|| {
             let mut plan = three_sites();
             (plan.tuning.first_credit_bytes, plan.tuning.batch_bytes) = (20 * 512, 4 * 512);
-            plan.tuning.batches_in_flight = 16;
             let (mut stage, _) = audience(plan, [E])?;
             let user = stage.via(E);
             stage.run_for(ms(10))?;
-            let bids = flood(&mut stage, user, 400);
+            let bids = flood(&mut stage, user, 1200);
             stage.run_for(ms(after_ms))?;
             stage.kill(victim);
             let numbers = outcomes(&mut stage, bids)?.into_iter().map(|bid| match bid {
                 Outcome::Saved(seq) => seq,
                 _ => 0,
             });
-            expect(numbers.eq(7..407), "they are saved in their order")?;
+            expect(numbers.eq(7..1207), "they are saved in their order")?;
             expect(counters(&stage, E).requests_resent > 1, "some were sent again")?;
             stage.end()
         });

@@ -97,7 +97,6 @@ fn a_herd_waits_at_its_gateways_even_when_it_is_sent_again() {
         let mut plan = plan();
         (plan.tuning.first_credit_bytes, plan.tuning.batch_bytes) = (8 * 512, 1 << 10);
         (plan.tuning.namespace_queue_bytes, plan.tuning.pace) = (512 << 10, ms(2));
-        plan.tuning.batches_in_flight = 16;
         let mut stage = Stage::with(plan)?;
         stage.change(Change::SetOpen(true))?;
         let users = [D, E, F].map(|node| stage.via(node));
@@ -165,7 +164,7 @@ fn a_slow_leader_does_not_spend_itself_on_writes_that_were_given_up() {
 
 #[test]
 fn an_app_with_many_namespaces_gets_one_apps_share() {
-    holds(|| {
+    needs("core.apps_take_turns", "the bid overtakes", || {
         let mut plan = plan();
         (plan.tuning.batch_bytes, plan.tuning.batches_in_flight) = (1 << 10, 1);
         let mut stage = Stage::with(plan)?;
@@ -210,7 +209,7 @@ fn an_app_that_wakes_many_namespaces_with_as_many_keys_gets_one_apps_share() {
         outcomes(&mut stage, bids)?;
         expect(unanswered(&stage, &writes) > 300, "the bids overtake most of the other app's writes")
     };
-    holds(|| heedless(script));
+    needs("core.woken_namespaces_join_their_app", "the bids overtake", || heedless(script));
 }
 
 /// Another app's namespace, in the auction's committee.
@@ -282,12 +281,12 @@ fn a_neighbour_passes_a_herd_that_waits_for_its_checks_at_the_same_gateway_and_l
         stage.world.judge(&[stage.app, app]).map(drop)
     };
     holds(script);
-    holds(|| heedless(script));
+    needs("core.intake_takes_turns", "the neighbour overtakes", || heedless(script));
 }
 
 #[test]
 fn a_revocation_and_a_neighbour_have_room_in_an_intake_that_a_flood_has_filled() {
-    holds(|| {
+    needs("core.intake_takes_turns", "neither is turned away", || {
         let mut plan = slow_checks();
         plan.tuning.intake_bytes = 512 << 10;
         let mut stage = Stage::with(plan)?;

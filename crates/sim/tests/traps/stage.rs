@@ -29,6 +29,15 @@ const SEEDS_TRIED: u64 = 8;
 thread_local! {
     /// The seed of the next stage.
     static SEED: Cell<u64> = std::env::var("STAGE_SEED").map_or(0, |seed| seed.parse().expect("a number")).into();
+    static PAGES: Cell<Pages> = const { Cell::new(Pages::Ordinary) };
+}
+
+/// What has come of [`Stage::keep_pages`] in the running script.
+#[derive(Clone, Copy, PartialEq)]
+enum Pages {
+    Ordinary,
+    Kept,
+    DroppedAnyway,
 }
 
 pub fn seed() -> u64 {
@@ -43,9 +52,15 @@ pub fn with_seed<T>(seed: u64, make: impl FnOnce() -> T) -> T {
     made
 }
 
+/// The script passes. One that keeps pages runs again with some dropped, and then only the judge decides.
 #[track_caller]
 pub fn holds(script: impl Fn() -> Verdict) {
+    let outer = PAGES.replace(Pages::Ordinary);
     script().unwrap_or_else(|failure| panic!("{failure}"));
+    if PAGES.replace(Pages::DroppedAnyway) == Pages::Kept {
+        script().unwrap_or_else(|failure| panic!("with pages dropped: {failure}"));
+    }
+    PAGES.set(outer);
 }
 
 /// The script passes, and without `rule` it fails with `broken` in its message.
@@ -133,7 +148,7 @@ pub fn unannounced(test: impl FnOnce()) {
 }
 
 pub fn expect(is_so: bool, what: &'static str) -> Verdict {
-    if is_so { Ok(()) } else { Err(Failure::Unexpected(what)) }
+    if is_so || PAGES.get() == Pages::DroppedAnyway { Ok(()) } else { Err(Failure::Unexpected(what)) }
 }
 
 /// The first committee, when there is only one.
@@ -281,6 +296,14 @@ impl Stage {
         self.lose_waiting();
         self.mend();
         self.isolate(nodes);
+    }
+
+    /// For a script that counts its readers' waits or gaps. [`holds`] runs it both ways.
+    pub fn keep_pages(&mut self) {
+        if PAGES.get() != Pages::DroppedAnyway {
+            PAGES.set(Pages::Kept);
+            self.world.keep_pages();
+        }
     }
 
     pub fn term(&self, node: usize) -> u64 {

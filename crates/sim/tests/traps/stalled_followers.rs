@@ -35,7 +35,7 @@ fn a_follower_that_stalls_is_left_within_half_a_second() {
     holds(|| {
         for (node, span_ms) in [(LONE, 500), (LONE, 70), (LONE, 1_200), (B, 200), (D, 200)] {
             let mut rush = rush()?;
-            expect(stall(&mut rush, node, span_ms)? <= ms(500), LEFT)?;
+            expect(stall(&mut rush, node, span_ms)? <= ms(500).min(ms(span_ms + 100)), LEFT)?;
             rush.stage.end()?;
         }
         Ok(())
@@ -104,7 +104,5 @@ fn send_revocation(stage: &mut Stage, key: &SecretKey) -> Id {
 #[test]
 fn every_reader_ends_exactly_at_its_revocation_while_its_member_stalls() {
     let seeds = 4 * seed()..4 * seed() + 4;
-    seeds
-        .into_par_iter()
-        .for_each(|seed| readers_come_and_go(seed).unwrap_or_else(|why| panic!("{seed}: {why}")));
+    seeds.into_par_iter().for_each(|seed| holds(|| readers_come_and_go(seed)));
 }

@@ -24,10 +24,8 @@ fn a_lone_write_to_a_quiet_committee_costs_no_more_messages_than_a_star() {
                     stage.run_for(ms(50))?;
                 }
                 // Two nodes that talk tell each other the time every ten seconds, however many writes there are.
-                // The certificate that members store is counted in `stored_heads.rs`.
                 let letters = stage.take_letters();
-                let cost =
-                    letters.iter().filter(|letter| letter.kind != "Clock" && letter.kind != "Heads").count();
+                let cost = letters.iter().filter(|letter| letter.kind != "Clock").count();
                 expect(cost <= most, "a write costs no more")?;
                 stage.end()
             };

@@ -84,16 +84,20 @@ fn a_revocation_does_not_overtake_pages_that_wait_for_the_link() {
 #[test]
 fn a_follow_that_starts_after_a_trim_gets_none_of_the_pages_that_wait_for_the_link() {
     for is_public in [false, true] {
-        needs("gateway.follows_get_no_earlier_pages", "it gets nothing from before", || {
+        let script = |is_burst: bool| {
             let mut stage = Stage::with(busy(Plan::calm(GATEWAYS.end, &[&[A, B, C]]).near(A, GATEWAYS)))?;
             stage.change(Change::SetPublic(is_public))?;
             let (mut stage, readers) = gather(stage, GATEWAYS)?;
             stage.cut(&[B, C], &Vec::from_iter(GATEWAYS));
             stage.hosts[A].link_rate = THIN;
-            let user = stage.via(A);
-            for _ in 0..8 {
-                send_bid(&mut stage, user, vec![7; LARGE]);
-                stage.run_for(ms(30))?;
+            if is_burst {
+                large_bids(&mut stage, 8)?;
+            } else {
+                let user = stage.via(A);
+                for _ in 0..8 {
+                    send_bid(&mut stage, user, vec![7; LARGE]);
+                    stage.run_for(ms(30))?;
+                }
             }
             let floor = stage.bid(A, "a secret")? + 1;
             stage.change(Change::Trim { floor })?;
@@ -108,7 +112,9 @@ fn a_follow_that_starts_after_a_trim_gets_none_of_the_pages_that_wait_for_the_li
             stage.run_for(ms(1_000))?;
             expect(stage.live_pages_on_bare_connection() == 1, "it gets what comes after")?;
             stage.end()
-        });
+        };
+        holds(|| script(true));
+        needs("gateway.follows_get_no_earlier_pages", "it gets nothing from before", || script(false));
     }
 }
 
