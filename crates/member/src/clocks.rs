@@ -177,8 +177,12 @@ impl Clocks {
     }
 
     /// Tells the time beside a routine question or its answer, which wakes `to` anyway.
+    ///
+    /// A word that waits for a dial comes late, and makes the peer's stamps early by as much. So the first word on a link
+    /// is left for when the peer has spoken.
     pub fn tell_in_passing(&mut self, to: PublicKey, now: Now, out: &mut Outbox) {
-        if rule("core.questions_carry_the_time") {
+        let is_linked = self.peers.get(&to).is_some_and(|peer| peer.told.is_some());
+        if (is_linked || !rule("core.the_time_waits_for_no_dial")) && rule("core.questions_carry_the_time") {
             self.tell(to, TELL_IN_PASSING_EVERY, now, out);
         }
     }

@@ -207,3 +207,21 @@ fn a_bid_whose_stamp_may_be_early_does_not_lose_its_extension() {
         expect(matches!(stage.offer(A, &second)?, Outcome::Saved(_)), EXTENDED)
     });
 }
+
+#[test]
+fn no_word_of_the_time_waits_for_a_dial() {
+    const LINKED: &str = "the time is told only to a peer that has spoken";
+    needs("core.the_time_waits_for_no_dial", LINKED, || {
+        let mut stage = Stage::new()?;
+        stage.nodes().for_each(|node| stage.kill(node));
+        stage.take_letters();
+        stage.nodes().for_each(|node| stage.start(node));
+        stage.run_for(ms(15_000))?;
+        let mut spoken = std::collections::BTreeSet::new();
+        for letter in stage.take_letters() {
+            expect(!letter.holds("Clock") || spoken.contains(&(letter.to, letter.from)), LINKED)?;
+            spoken.insert((letter.from, letter.to));
+        }
+        stage.end()
+    });
+}
