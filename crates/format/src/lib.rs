@@ -72,7 +72,8 @@ pub use seal::{Seal, SealKey};
 pub use seen::{Bucket, IdKey, Seen};
 pub use setting::Setting;
 pub use signature::{
-    Claim, Purpose, SecretKey, Signature, backend, signatures_per_millisecond, verify_each, verify_every_way,
+    Claim, Purpose, SecretKey, Signature, backend, signatures_per_millisecond, verifier_is_sound,
+    verify_each, verify_every_way,
 };
 pub use stewardship::Stewardship;
 pub use ticket::Ticket;

@@ -5,7 +5,7 @@
 //!
 //! There are three verifiers. `ed25519-zebra` is the reference. Processors with AVX2 or AVX-512 IFMA check batches in
 //! `lanes`, and the latter check single signatures with a library that its makers mark as alpha. The tests and a fuzz
-//! target hold them together.
+//! target hold them together, and a node tries its own against the reference as it starts.
 
 #[cfg(target_arch = "x86_64")]
 mod lanes;
@@ -13,10 +13,13 @@ mod lanes;
 use crate::encode;
 use crate::ids::{Domain, Hash, PublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::{SeedableRng, rngs::ChaCha20Rng};
+use rand::{RngExt, SeedableRng, rngs::ChaCha20Rng};
 use std::fmt;
 use std::sync::{Arc, LazyLock};
 use zeroize::Zeroizing;
+
+/// The reference checks again one in so many of the signatures that pass in batches.
+const RECHECKED_ONE_IN: usize = 1024;
 
 /// What a signature is for, so that one made for one purpose serves no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
@@ -161,7 +164,9 @@ pub fn verify_each(claims: &[Claim]) -> Vec<bool> {
         // The batch's weights come from a hash of the batch, so its author cannot choose them.
         let mut weights = ChaCha20Rng::from_seed(Hash::of(Domain::Weights, claims).0);
         if Verifier::chosen().for_batch(claims.len()).all(claims, &mut weights) {
-            return vec![true; claims.len()];
+            let sample = claims.get(weights.random_range(0..RECHECKED_ONE_IN.max(claims.len())));
+            let is_borne_out = sample.is_none_or(reference::one);
+            return claims.iter().map(|claim| is_borne_out || reference::one(claim)).collect();
         }
     }
     claims.iter().map(Claim::holds).collect()
@@ -173,6 +178,37 @@ pub fn verify_every_way(claims: &[Claim]) -> [(Vec<bool>, bool); 3] {
     let weights = || ChaCha20Rng::from_seed(Hash::of(Domain::Weights, claims).0);
     Verifier::ALL
         .map(|by| (claims.iter().map(|claim| by.one(claim)).collect(), by.all(claims, &mut weights())))
+}
+
+/// Whether this processor's verifier judges a sample of good and damaged signatures as the reference does.
+pub fn verifier_is_sound() -> bool {
+    let chosen = Verifier::chosen();
+    agrees_with_reference(|claim| chosen.one(claim), |claims, weights| chosen.all(claims, weights))
+}
+
+fn agrees_with_reference(
+    one: impl Fn(&Claim) -> bool,
+    all: impl Fn(&[Claim], &mut ChaCha20Rng) -> bool,
+) -> bool {
+    // Enough to fill every lane twice, and to leave a remainder. Some keys sign twice.
+    let good = Vec::from_iter((0..19).map(|nth: u8| {
+        let (key, digest) = (SecretKey::from_seed([nth % 13; 32]), Hash([nth; 32]));
+        Claim {
+            key: key.public(),
+            purpose: Purpose::Write,
+            digest,
+            signature: key.sign(Purpose::Write, &digest),
+        }
+    }));
+    let mut weights = ChaCha20Rng::from_seed([0; 32]);
+    // Each round damages another claim in another byte, and the last damages none.
+    (0..=good.len()).all(|nth| {
+        let mut claims = good.clone();
+        claims.get_mut(nth).into_iter().for_each(|claim| claim.signature.0[3 * nth] ^= 1);
+        let tried = &claims[nth % good.len()];
+        let holds = reference::one(tried);
+        one(tried) == holds && all(&claims, &mut weights) == holds
+    })
 }
 
 /// The arithmetic that this process uses.

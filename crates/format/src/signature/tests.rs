@@ -271,3 +271,16 @@ fn the_published_vectors_are_these_cases() {
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/signatures.json");
     expect_test::expect_file![path].assert_eq(&format!("{vectors:#}\n"));
 }
+
+#[test]
+fn the_trial_at_a_start_passes_each_verifier_and_catches_faulty_ones() {
+    for by in Verifier::ALL {
+        assert!(agrees_with_reference(|claim| by.one(claim), |claims, weights| by.all(claims, weights)));
+    }
+    for answer in [false, true] {
+        assert!(!agrees_with_reference(|_| answer, reference::all));
+        assert!(!agrees_with_reference(reference::one, |_, _| answer));
+    }
+    let without_the_remainder = |claims: &[Claim], weights: &mut _| reference::all(&claims[..16], weights);
+    assert!(!agrees_with_reference(reference::one, without_the_remainder));
+}

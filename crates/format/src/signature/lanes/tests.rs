@@ -13,6 +13,22 @@ fn for_each_field(avx2: fn(Avx2, &mut ChaCha8Rng), ifma: fn(Ifma, &mut ChaCha8Rn
     Ifma::detect().inspect(|zero| ifma(*zero, &mut ChaCha8Rng::seed_from_u64(1)));
 }
 
+/// No test can choose its processor. This writes past the harness, which would hide the line.
+#[test]
+fn a_verifier_that_goes_untested_is_named() {
+    use std::io::Write;
+    for (name, is_there) in [("AVX2", Avx2::detect().is_some()), ("IFMA", Ifma::detect().is_some())] {
+        if !is_there {
+            writeln!(std::io::stderr(), "SKIPPED: this processor cannot test the {name} verifier").unwrap();
+        }
+    }
+    assert_eq!(
+        Ifma::detect().is_some(),
+        crate::signature::has_ifma(),
+        "a node chooses the verifier that is tested"
+    );
+}
+
 #[test]
 fn the_largest_limbs_that_are_allowed_do_not_overflow() {
     /// `word` makes a word of a number of that size, from limbs that `limb` picks up to a limit.
