@@ -1,6 +1,6 @@
 //! What `keelway status` and the console both say of a network in trouble.
 
-use crate::survey::{Node, Stall, Survey};
+use crate::survey::{Node, Split, Stall, Survey};
 use keelway_format::Prefix;
 use std::collections::BTreeMap;
 
@@ -11,9 +11,13 @@ const NODES_NAMED: usize = 20;
 
 impl Stall {
     pub fn why(&self) -> String {
-        let Self { waits_for, apart, .. } = self;
+        let Self { waits_for, apart, split, .. } = self;
         match waits_for.join(", ") {
             _ if !apart.is_empty() => format!("{} cannot reach each other's peer ports", apart.join(", ")),
+            names if let Some(Split { side, cut_off }) = split => {
+                let absent = if names.is_empty() { names } else { format!("it waits for {names}, and ") };
+                format!("{absent}the links from {} to {} are cut", side.join(", "), cut_off.join(", "))
+            }
             _ if let Some(cold) = &self.cold => format!("it {cold}"),
             names if names.is_empty() => "its members answer, but have certified nothing".into(),
             names => format!("it waits for {names}"),
@@ -23,7 +27,13 @@ impl Stall {
     /// What the operators can do about it.
     pub fn advice(&self) -> Vec<String> {
         let (Self { vouch, copied, restored, outrun, emptied, .. }, mut advice) = (self, Vec::new());
-        if !outrun.is_empty() {
+        if self.split.is_some() {
+            advice.push(
+                "let the members reach each other's peer ports. `keelway node doctor` on each tries them"
+                    .into(),
+            );
+            advice.extend((!self.waits_for.is_empty()).then(|| "start the members that it waits for".into()));
+        } else if !outrun.is_empty() {
             advice.push(format!(
                 "the data of {} ends before a change of members that is known to have happened. Start a member that has \
                  later data. If none is left, the stewards must recover the committee: see `keelway recover --help`",

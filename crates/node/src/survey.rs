@@ -3,6 +3,10 @@
 //! It needs one node that answers, and no committee at all. A member may answer and yet store nothing, so
 //! whoever acts on a survey first puts its committees to a [`Trial`].
 
+mod cuts;
+
+pub use cuts::{Pair, Split};
+
 use crate::seats::{Seat, Seats};
 use crate::silence::Silence;
 use anyhow::{Result, ensure};
@@ -56,10 +60,9 @@ pub struct Committee {
     unvouchable: BTreeSet<PublicKey>,
     /// And those whose logs end before a charter that they know.
     outrun: BTreeSet<PublicKey>,
-    /// The members whose answers another member lacks.
-    pub(crate) unheard: BTreeSet<PublicKey>,
-    /// The members that do not answer its leader's pings. Only the console looks for them.
-    pub(crate) unreached: BTreeSet<PublicKey>,
+    /// The members that do not answer the pings of its leader, or of one that could lead.
+    unreached: BTreeSet<PublicKey>,
+    split: Option<Split>,
     /// What a member waits for outside the committee.
     awaits: Option<keelway_core::Awaited>,
     /// The highest index in any member's log.
@@ -76,6 +79,12 @@ pub struct Trial {
     pub after_index: u64,
     /// Whether a majority signed the batch.
     pub certified: bool,
+}
+
+impl Trial {
+    pub fn failed(committee: &Committee) -> Self {
+        Self { after_index: committee.last_index, certified: false }
+    }
 }
 
 impl Committee {
@@ -166,6 +175,8 @@ pub struct Stall {
     /// Members that would be enough, but cannot reach each other.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub apart: Vec<String>,
+    #[serde(flatten)]
+    pub split: Option<Split>,
     /// The members that run on copies of their data, if they are too many to go on without a decree.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub copied: Vec<String>,
@@ -226,7 +237,6 @@ impl Survey {
                     }
                 }
                 committee.aims.extend((!seat.aim.is_empty()).then(|| seat.aim.clone()));
-                committee.unheard.extend(&seat.waits_for);
                 committee.awaits = seat.awaits.clone().or(committee.awaits.take());
                 // A deposed leader may not know it yet. Its successor has stored more.
                 if seat.leads && seat.stored.values().max() >= committee.stored.values().max() {
@@ -338,9 +348,11 @@ impl Survey {
             (self.name(&seats.node), "runs a release that is too old for the other nodes: upgrade it")
         });
         let unreached = self.committees.values().flat_map(|committee| {
-            committee.present.keys().filter(|member| committee.unreached.contains(member))
+            let why = committee
+                .leader
+                .map_or("is cut off from the other members", |_| "is cut off from its leader");
+            committee.unreached.iter().map(move |member| (self.name(member), why))
         });
-        let unreached = unreached.map(|member| (self.name(member), "is cut off from its leader"));
         unreached.chain(behind).chain(full).chain(apart).collect()
     }
 
@@ -444,6 +456,7 @@ impl Survey {
                 vouch: vouch(),
                 must_vouch: matches!(cold, Some(keelway_core::Awaited::Vouching { .. })),
                 apart: Vec::new(),
+                split: committee.split.clone(),
                 copied: copied(),
                 restored: restored(),
                 outrun: outrun(),
@@ -495,6 +508,7 @@ impl Survey {
                     vouch: Vec::new(),
                     must_vouch: false,
                     apart,
+                    split: None,
                     copied: Vec::new(),
                     restored: Vec::new(),
                     outrun: Vec::new(),

@@ -5,7 +5,8 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use keelway_client::{Client, Options, ReadError};
 use keelway_format::{NodeInfo, NsId, Prefix, PrefixMap, PublicKey};
-use keelway_node::{children, seats::Seats, silence::Silence, survey::Trial};
+use keelway_node::survey::{Pair, Trial};
+use keelway_node::{children, seats::Seats, silence::Silence};
 use keelway_roster::Standing;
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
@@ -138,7 +139,7 @@ pub async fn put_to_trial(
         if let Some(ns) =
             own_id(*prefix, &prefixes).filter(|_| is_chosen(committee) && !stalled.contains(prefix))
         {
-            committee.trial = Some(Trial { after_index: committee.last_index, certified: false });
+            committee.trial = Some(Trial::failed(committee));
             let urls = members_urls(committee, &survey.nodes);
             let asker = match askers.entry(urls.first().cloned()) {
                 Entry::Occupied(known) => known.into_mut(),
@@ -194,23 +195,42 @@ pub async fn severed_without(http: &Http, survey: &Survey, stopped: &[PublicKey]
             return stalls;
         }
         let members = stalls.iter().flat_map(|stall| survey.committees[&stall.committee].everyone());
-        let asked = BTreeSet::from_iter(members).into_iter().filter_map(|member| survey.nodes.get(member));
-        let ask = async |node: &Node| {
-            // Only an answer that came after the question counts, and the node's word may be as old as the pause.
-            let fresh_ms = began.elapsed().saturating_sub(TRIAL_PAUSE).as_millis() as u64;
-            let seats = http.get::<Seats>(&node.url, "/v1/seats?limit=0&ping=true").await.ok();
-            let answered = seats
-                .into_iter()
-                .filter(|seats| seats.node == node.key)
-                .flat_map(|seats| seats.answered_ms_ago);
-            Vec::from_iter(
-                answered.filter(|(_, ms_ago)| *ms_ago < fresh_ms).map(|(peer, _)| (node.key, peer)),
-            )
-        };
-        let asked = asked.filter(|node| node.seats.is_some());
-        links.extend(futures::stream::iter(asked).map(ask).buffer_unordered(CALLS_AT_ONCE).concat().await);
-        tokio::time::sleep(TRIAL_PAUSE).await;
+        links.extend(ping(http, survey, members.collect(), began).await);
     }
+}
+
+/// Has the members of each stalled committee ping each other, so that the survey shows those that are cut off.
+pub async fn find_cuts(http: &Http, survey: &mut Survey) {
+    let stalled = survey.stalls(&[]).into_iter().map(|stall| &survey.committees[&stall.committee]);
+    let (began, mut cuts) = (Instant::now(), BTreeSet::from_iter(stalled.flat_map(|one| survey.pairs(one))));
+    while !cuts.is_empty() && began.elapsed() < TRIAL_PATIENCE {
+        let ends = cuts.iter().flat_map(|Pair(one, other)| [one, other]).collect();
+        for (from, to) in ping(http, survey, ends, began).await {
+            cuts.remove(&Pair::of(from, to));
+        }
+    }
+    survey.heed_cuts(&cuts);
+}
+
+/// Has these nodes ping their fellow members, and returns each with those that have answered it since `began`.
+async fn ping(
+    http: &Http,
+    survey: &Survey,
+    nodes: BTreeSet<&PublicKey>,
+    began: Instant,
+) -> Vec<(PublicKey, PublicKey)> {
+    let ask = async |node: &Node| {
+        // The node's word may be as old as the pause.
+        let fresh_ms = began.elapsed().saturating_sub(TRIAL_PAUSE).as_millis() as u64;
+        let seats = http.get::<Seats>(&node.url, "/v1/seats?limit=0&ping=true").await.ok();
+        let answered =
+            seats.into_iter().filter(|seats| seats.node == node.key).flat_map(|seats| seats.answered_ms_ago);
+        Vec::from_iter(answered.filter(|(_, ms_ago)| *ms_ago < fresh_ms).map(|(peer, _)| (node.key, peer)))
+    };
+    let asked = nodes.into_iter().filter_map(|key| survey.nodes.get(key)).filter(|node| node.seats.is_some());
+    let links = futures::stream::iter(asked).map(ask).buffer_unordered(CALLS_AT_ONCE).concat().await;
+    tokio::time::sleep(TRIAL_PAUSE).await;
+    links
 }
 
 /// Whether a node holds a seat. One that was cut off may be shut out before it hears that its seats have

@@ -16,6 +16,7 @@
  *   recovery: string | null, public: boolean, open: boolean, closed: boolean | null, closes_at: string | null,
  *   deleted_at: number | null, max_age_ms: number | null, max_bytes: number | null, own_committee: boolean,
  *   extend_ms: number | null, close_by: string | null, guest_limits: Limits | null,
+ *   batches: boolean, withdrawals: boolean,
  *   frozen: boolean, shut: boolean, key_count: number, keys: {key: string, roles: string[], revoked_at: number | null}[]}} Policy
  * @typedef {{last_seq: number, members: string[], leader: string | null}} Place
  * @typedef {{seq: number, time: number, kind: string, signer: string | null, data?: string, data_b64?: string,

@@ -41,7 +41,7 @@ export const label = (prefix) => html("code", { title: prefix }, prefix.replace(
 
 /** Advice may also begin with a node's name, which keeps its case. @param {string} text */
 const sentence = (text) =>
-  `${text.replace(/^(?:if|start|the) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`;
+  `${text.replace(/^(?:if|let|start|the) /, (word) => word.charAt(0).toUpperCase() + word.slice(1))}.`;
 
 /** The IDs under a prefix, in words. @param {string} prefix */
 function ids(prefix) {

@@ -16,6 +16,8 @@ const PAYLOAD_CHARACTERS = 1000;
 const POLICY_EVERY_MS = 30_000;
 /** What was read longer ago than this is marked as old. */
 const CURRENT_MS = 3000;
+/** A locked page looks again this often, since the namespace may become public or the token's key a reader. */
+const LOCKED_EVERY_MS = 5000;
 
 export class NamespaceView {
   token = "";
@@ -23,7 +25,8 @@ export class NamespaceView {
   until = null;
   /** @type {{policy: Policy, hash: string, until: number} | null} */
   #known = null;
-  #refused = false;
+  /** When the token was last refused, by `performance.now()`, unless it has been taken since. @type {number | null} */
+  #refusedAt = null;
   #left = false;
   /** When it was last read, or else opened, by `performance.now()`. */
   #answeredAt = performance.now();
@@ -44,13 +47,13 @@ export class NamespaceView {
 
   /** @param {string} token */
   unlock(token) {
-    [this.token, this.#refused] = [token, false];
+    [this.token, this.#refusedAt] = [token, null];
     this.#answeredAt = performance.now();
   }
 
   /** It rests on the overview, since a stalled committee answers nothing. @param {Overview} overview */
   showStall({ committees }) {
-    if (this.#refused || performance.now() - this.#answeredAt < CURRENT_MS) return warn();
+    if (this.#refusedAt !== null || performance.now() - this.#answeredAt < CURRENT_MS) return warn();
     const committee = owner(this.id, committees);
     const old = byId("policy").hasChildNodes() && html("p", {}, "What follows was read earlier.");
     if (!committee || !isStalled(committee)) return warn(html("h2", {}, "Its committee has not answered yet"), old);
@@ -60,7 +63,7 @@ export class NamespaceView {
 
   /** @param {NodeRow[]} nodes */
   async refresh(nodes) {
-    if (this.#refused) return;
+    if (this.#refusedAt !== null && performance.now() - this.#refusedAt < LOCKED_EVERY_MS) return;
     const token = this.token;
     try {
       await this.#load(token, nodes);
@@ -90,6 +93,7 @@ export class NamespaceView {
     const entries = policy.deleted_at === null ? await this.#read(policy, to, token) : [];
     if (this.#left) return;
     this.#answered();
+    this.#refusedAt = null;
     if (byId("unlock").contains(document.activeElement)) byId("namespace").focus({ preventScroll: true });
     byId("unlock").hidden = true;
     if (policy.public) remember(this.id, policy.name);
@@ -141,9 +145,10 @@ export class NamespaceView {
       bad_request: "That is not a token. Paste it whole.",
     };
     this.#clear();
-    this.#refused = code in refusals;
-    byId("unlock").hidden = !this.#refused;
-    if (this.#refused) show("locked", refusals[code]);
+    const isLocked = code in refusals;
+    this.#refusedAt = isLocked ? performance.now() : null;
+    byId("unlock").hidden = !isLocked;
+    if (isLocked) show("locked", refusals[code]);
     else
       show(
         "policy",

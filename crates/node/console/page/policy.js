@@ -56,6 +56,8 @@ export function settings(policy, { members, leader }, committee, nodes) {
     ["Closing", closing(policy)],
     ["Limits", limits(policy)],
     ["Guests' limits", limits(policy.guest_limits ?? policy)],
+    ["Atomic batches", policy.batches ? "Taken" : "Not taken"],
+    ["Withdrawals", policy.withdrawals ? "Keys may leave, and inviters withdraw" : "By owners and admins only"],
     ["Owners", policy.owners.length > 1 ? `Any ${policy.threshold} of ${policy.owners.length} keys` : "One key"],
     ["Recovery", policy.recovery ? short(policy.recovery) : "None"],
     ["Data is kept", kept.filter(Boolean).join(", ") || "For ever"],

@@ -1,11 +1,9 @@
 // The console says only what is true while things change or fail, among three real nodes. The tests run in order.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { browser, home, json, keelway, start } from "./network.js";
+import { browser, cutOff, json, keelway, kill, start } from "./network.js";
 
 const { address } = await start(3);
 const page = await browser.newPage();
@@ -16,12 +14,6 @@ const sees = (id, text) => page.locator(`#${id}`, { hasText: text }).waitFor();
 const burst = (ns, entries) => void keelway(["write", ns, "--lines"], "bid\n".repeat(entries));
 /** @type {(name: string) => string} */
 const create = (name) => json("ns", "create", name, "--public").ns;
-/** Returns once the node has ended. @param {string} node */
-function kill(node) {
-  const file = join(home, "dev", node, "node.pid");
-  process.kill(Number(readFileSync(file, "utf8")), "SIGKILL");
-  execFileSync("flock", [file, "true"]);
-}
 /** @param {string} name */
 async function picture(name) {
   if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
@@ -58,6 +50,16 @@ test("a page gives the limits and the soft close, and follows an extension", asy
   await sees("policy", json("ns", "policy", lot).closes_at);
   await picture("limits");
   await page.reload();
+});
+
+test("a locked page looks again, and gives the settings for batches and withdrawals", async () => {
+  const lot = json("ns", "create", "locked").ns;
+  await page.goto(`${address}#${lot}`);
+  await sees("locked", "is private");
+  keelway(["ns", "set", lot, "--public"]);
+  await sees("policy", /Atomic batchesNot taken.*By owners and admins only/);
+  keelway(["ns", "set", lot, "--batches", "--withdrawals"]);
+  await sees("policy", /Atomic batchesTaken.*Keys may leave/);
 });
 
 test("a close or a deletion gives its own time, and each key has one form", async () => {
@@ -141,11 +143,7 @@ test("a stalled namespace is named with its cure, and its page keeps what it had
 });
 
 test("it warns of a member that answers and stores nothing", async () => {
-  kill("node3");
-  const file = join(home, "dev/node3/node.toml");
-  const apart = '$1listen = "127.0.0.1:0"\ndial_from = "::1"';
-  writeFileSync(file, readFileSync(file, "utf8").replace(/(\[peers][^]*?)listen = .*/, apart));
-  keelway(["dev", "start", "node3"]);
+  cutOff("node3");
   await page.goto(`${address}#`);
   await sees("warnings", /node3 answers, but/);
   await sees("committees", "Degraded");

@@ -1,9 +1,9 @@
 // A home for one test file's dev network, and a browser.
 
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -24,6 +24,22 @@ export function keelway(args, input) {
 }
 /** @param {string[]} args */
 export const json = (...args) => JSON.parse(keelway(["--json", ...args]).out);
+
+/** Returns once the node has ended. @param {string} node */
+export function kill(node) {
+  const file = join(home, "dev", node, "node.pid");
+  process.kill(Number(readFileSync(file, "utf8")), "SIGKILL");
+  execFileSync("flock", [file, "true"]);
+}
+
+/** Restarts the node so that it serves clients, and no peer reaches it or is reached. @param {string} node */
+export function cutOff(node) {
+  kill(node);
+  const file = join(home, "dev", node, "node.toml");
+  const apart = '$1listen = "127.0.0.1:0"\ndial_from = "::1"';
+  writeFileSync(file, readFileSync(file, "utf8").replace(/(\[peers][^]*?)listen = .*/, apart));
+  keelway(["dev", "start", node]);
+}
 
 const BLOCK_PORTS = 64;
 

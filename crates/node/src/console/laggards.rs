@@ -4,13 +4,13 @@
 //! some rounds ago. An idle committee has none, so it also has each node ping its fellow members.
 
 use super::watcher::ROUND;
-use crate::survey::{Survey, Trial};
-use keelway_format::{Prefix, PublicKey};
-use std::collections::{BTreeMap, VecDeque};
+use crate::survey::{Pair, Survey, Trial};
+use keelway_format::Prefix;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// How many rounds a member has to store a batch.
+/// How many rounds a member has to store a batch, and a committee to elect a leader.
 const ROUNDS: usize = 5;
-/// How many rounds a member has to answer a ping, beyond those between two calls to its leader.
+/// How many rounds a member has to answer a ping, beyond those between two calls to the other.
 const PING_ROUNDS: usize = 3;
 /// A node reports an answer for 10 s, so one that is called more seldom cannot show that a member is silent.
 const MOST_ROUNDS_BETWEEN_CALLS: usize = 8;
@@ -19,30 +19,25 @@ const MOST_ROUNDS_BETWEEN_CALLS: usize = 8;
 pub struct Laggards {
     /// Each committee's last index in the latest rounds, oldest first.
     indexes: VecDeque<BTreeMap<Prefix, u64>>,
-    /// For each leader and member, the rounds in a row for which the one has had no fresh answer from the other.
-    silences: BTreeMap<(PublicKey, PublicKey), usize>,
+    /// The rounds in a row for which neither of two members has had a fresh answer from the other.
+    silences: BTreeMap<Pair, usize>,
+    /// The rounds in a row for which a committee has had no leader.
+    leaderless: BTreeMap<Prefix, usize>,
 }
 
 impl Laggards {
     /// Each node is called, and so pings the others, once in `period` rounds.
-    pub fn mark_unreached(&mut self, survey: &mut Survey, period: usize) {
+    pub fn mark_cuts(&mut self, survey: &mut Survey, period: usize) {
         let fresh_ms = (ROUND * (period as u32 + 1)).as_millis() as u64;
-        let before = std::mem::take(&mut self.silences);
-        for committee in survey.committees.values_mut().filter(|_| period <= MOST_ROUNDS_BETWEEN_CALLS) {
-            let Some(leader) = committee.leader.and_then(|key| survey.nodes.get(&key)?.seats.as_ref()) else {
-                continue;
-            };
-            let is_silent = |member: &&PublicKey| {
-                **member != leader.node && leader.answered_ms_ago.get(member).is_none_or(|ms| *ms > fresh_ms)
-            };
-            let is_overdue = |member: &PublicKey| {
-                let rounds = 1 + before.get(&(leader.node, *member)).unwrap_or(&0);
-                self.silences.insert((leader.node, *member), rounds);
-                rounds > 2 * period + PING_ROUNDS
-            };
-            committee.unreached =
-                committee.everyone().filter(is_silent).copied().filter(is_overdue).collect();
-        }
+        let hears = |one, other| {
+            let seats = survey.nodes.get(one).and_then(|node| node.seats.as_ref());
+            seats.and_then(|seats| seats.answered_ms_ago.get(other)).is_some_and(|ms| *ms <= fresh_ms)
+        };
+        let committees = survey.committees.values().filter(|_| period <= MOST_ROUNDS_BETWEEN_CALLS);
+        let pairs = BTreeSet::from_iter(committees.flat_map(|committee| survey.pairs(committee)));
+        let silent = pairs.iter().filter(|Pair(one, other)| !hears(one, other) && !hears(other, one));
+        let cuts = lasting(&mut self.silences, silent.copied(), 2 * period + PING_ROUNDS);
+        survey.heed_cuts(&cuts);
     }
 
     pub fn mark(&mut self, survey: &mut Survey) {
@@ -55,5 +50,19 @@ impl Laggards {
                 committee.trial = before.map(|after_index| Trial { after_index, certified: true });
             }
         }
+        let leaderless = survey.committees.iter().filter(|(_, one)| survey.is_leaderless(one));
+        for prefix in lasting(&mut self.leaderless, leaderless.map(|(prefix, _)| *prefix), ROUNDS) {
+            survey.committees.entry(prefix).and_modify(|one| one.trial = Some(Trial::failed(one)));
+        }
     }
+}
+
+/// Counts one more round for each of `now`, forgets the others, and returns those that have lasted over `rounds`.
+fn lasting<T: Copy + Ord>(
+    counts: &mut BTreeMap<T, usize>,
+    now: impl Iterator<Item = T>,
+    rounds: usize,
+) -> BTreeSet<T> {
+    *counts = now.map(|one| (one, 1 + counts.get(&one).unwrap_or(&0))).collect();
+    counts.iter().filter(|(_, count)| **count > rounds).map(|(one, _)| *one).collect()
 }

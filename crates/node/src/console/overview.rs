@@ -23,7 +23,7 @@ const LISTED_COMMITTEES: usize = 2048;
 #[serde(rename_all = "snake_case")]
 enum Health {
     NoQuorum,
-    /// Enough members answer this node, but they have elected nobody. They may not reach each other.
+    /// Enough members answer this node, but they have yet to elect one.
     NoLeader,
     Degraded,
     WrongClock,
@@ -100,7 +100,7 @@ pub fn render(
         parents.extend(children::parents(&survey).map(|(parent, node)| (parent, node.key)));
         unseen.iter().for_each(|child| survey.add(child.clone()));
         laggards.mark(&mut survey);
-        laggards.mark_unreached(&mut survey, book.len().div_ceil(CALLS_PER_ROUND));
+        laggards.mark_cuts(&mut survey, book.len().div_ceil(CALLS_PER_ROUND));
         overview["warnings"] = json!([survey.warnings(), survey.slowness()].concat());
         overview["silences"] = json!(survey.silences(|_| true));
         (overview["health"], overview["committees"]) = committees(&survey);
@@ -133,15 +133,9 @@ fn committees(survey: &Survey) -> (Value, Value) {
         let names = |which: &dyn Fn(&PublicKey) -> bool| -> Vec<_> {
             committee.everyone().filter(|member| which(member)).map(|member| survey.name(member)).collect()
         };
-        let unheard = names(&|member| health == Health::NoLeader && committee.unheard.contains(member));
-        let advice = match stalls.get(prefix) {
-            Some(stall) => {
-                [format!("No quorum: {}", stall.why())].into_iter().chain(stall.advice()).collect()
-            }
-            None => {
-                Vec::from_iter((!unheard.is_empty()).then(|| format!("Waits for {}", unheard.join(", "))))
-            }
-        };
+        let advice = stalls.get(prefix).map_or_else(Vec::new, |stall| {
+            [format!("No quorum: {}", stall.why())].into_iter().chain(stall.advice()).collect()
+        });
         json!({
             "prefix": prefix,
             "health": health,

@@ -24,13 +24,14 @@ pub struct Args {
 impl Args {
     pub async fn run(self, context: &Context, out: &mut Out) -> Result<Exit> {
         let (client, http) = (context.client()?, super::http(context));
-        let survey = survey::put_to_trial(
+        let mut survey = survey::put_to_trial(
             client,
             &http,
             survey::take(client, &http, &super::known_urls(context)).await?,
             |_| true,
         )
         .await?;
+        survey::find_cuts(&http, &mut survey).await;
         let mut nodes: Vec<&Node> = survey.nodes.values().collect();
         nodes.sort_by_key(|node| (node.name.len(), &node.name));
         let down = survey.silent();
