@@ -17,7 +17,7 @@ pub(crate) use catalog::Catalog;
 pub(crate) use close::DroppedData;
 pub(crate) use letters::DeadLetters;
 pub(crate) use notes::began_id;
-pub(crate) use part::{Rules, can_pass, has_left};
+pub(crate) use part::{Rejection, Rules, can_pass, has_left};
 pub use piece::Notice;
 pub(crate) use piece::Piece;
 pub(crate) use starts::{ANY_SIZE, LOOKS_IN_FLIGHT, Leeway, Resumed};
@@ -217,7 +217,7 @@ impl AppReader {
     }
 
     /// Takes a namespace back to before a write or a notice that the worker has rejected.
-    pub(crate) fn hold(&mut self, piece: Piece, error: String) {
+    pub(crate) fn hold(&mut self, piece: Piece, rejection: Rejection) {
         self.places.insert(piece.before);
         // Its close may have been among the later pieces, which the worker does not get.
         let id = notes::closed_id(piece.ns());
@@ -226,7 +226,7 @@ impl AppReader {
             self.places.remove(id);
         }
         let mut part = self.part(piece.before);
-        part.hold_rejected(piece, error);
+        part.hold_rejected(piece, rejection);
         self.run(part);
     }
 

@@ -43,7 +43,7 @@ export interface Piece {
   tries?: number | undefined;
 }
 
-/** Whether it has anything that a worker can reject. */
+/** Whether it has anything that can become a dead letter. */
 export const isWork = ({ entries, notice }: Piece): boolean =>
   entries.length > 0 || (notice !== undefined && notice.kind !== "dead_letter");
 

@@ -1,12 +1,14 @@
 //! A group's dead-letter namespace, which records all that the group goes past without having dealt with it.
 //!
 //! A recovery can lose a letter and keep its entry. So each namespace's place comes with a note of its last letter.
+//!
+//! Groups may read each other's letters. A letter that quotes one says so, and is never quoted in turn.
 
 use super::notes;
 use super::piece::{Notice, Piece};
 use crate::client::Client;
 use base64::{Engine, engine::general_purpose::STANDARD};
-use keelway_format::{Action, Entry, Era, NsId, Refusal, SecretKey, Seq};
+use keelway_format::{Action, Entry, Era, NsId, Refusal, SecretKey, Seq, WriteId};
 use keelway_protocol::{Access, Cursor, Draft, Outcome, Read, ReadError, Start, Written};
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -14,6 +16,9 @@ use std::sync::Arc;
 /// A longer payload might not fit one letter as JSON text, so it goes as Base64, in parts of the second size.
 const TEXT_BYTES: usize = 128 << 10;
 const PART_BYTES: usize = 512 << 10;
+
+/// The field of a letter that quotes a letter. It holds the name of its own write, which no copy of the payload has.
+const QUOTES: &str = "quotes_letter";
 
 pub(crate) struct DeadLetters {
     pub ns: NsId,
@@ -80,7 +85,8 @@ impl DeadLetters {
             _ => None,
         };
         let notice = piece.notice.iter().map(|notice: &Notice| json!(notice));
-        for mut letter in Vec::from_iter(piece.entries.iter().flat_map(letters_of).chain(notice)) {
+        let entries = piece.entries.iter().filter(|entry| !is_letter_of_a_letter(entry));
+        for mut letter in Vec::from_iter(entries.flat_map(letters_of).chain(notice)) {
             let era = piece.after.era_of(letter["seq"].as_u64().unwrap_or_default());
             let (kind, part) = (letter["kind"].as_str().unwrap_or_default(), letter["part"].as_u64());
             let id =
@@ -89,7 +95,7 @@ impl DeadLetters {
             if era > 0 {
                 letter["era"] = json!(era);
             }
-            let (era, seq) = self.keep(client, &id, since, letter.to_string()).await?;
+            let (era, seq) = self.keep(client, &id, since, letter).await?;
             // The answer has told the client of any recovery, which the new note must not hide.
             self.check(client, &mut note, piece.before).await.map_err(|why| why.to_string())?;
             let (era, seq) = note.map_or((era, seq), |note| (era, seq).max((note.era, note.seq)));
@@ -106,11 +112,12 @@ impl DeadLetters {
         client: &Client,
         name: &str,
         since: Option<(Seq, Era)>,
-        letter: String,
+        mut letter: Value,
     ) -> Result<(Era, Seq), String> {
-        let draft = Draft::shared(self.ns, self.key.clone(), Action::data(letter));
         let mut id = since.map_or(name.to_owned(), |(seq, era)| format!("{name} since {seq}@{era}"));
         loop {
+            letter.get_mut(QUOTES).into_iter().for_each(|own_name| *own_name = json!(id));
+            let draft = Draft::shared(self.ns, self.key.clone(), Action::data(letter.to_string()));
             let asked = client.send(draft.clone().id(&id).question()).await;
             if let Outcome::Refused(Refusal::SeqPassed { .. }) = asked.outcome {
                 return number_in(&client.send(draft.id(id)).await);
@@ -137,9 +144,26 @@ fn number_in(written: &Written) -> Result<(Era, Seq), String> {
     }
 }
 
+/// An entry's payload, if that has the form of a letter.
+fn as_letter(entry: &Entry) -> Option<Value> {
+    let letter: Value = serde_json::from_slice(entry.write.payload()?).ok()?;
+    ["group", "error", "ns"].iter().all(|field| letter[field].is_string()).then_some(letter)
+}
+
+fn is_letter_of_a_letter(entry: &Entry) -> bool {
+    let id = entry.write.body.id;
+    as_letter(entry).is_some_and(|letter| {
+        letter[QUOTES].as_str().is_some_and(|name| WriteId::from_text(name, id.deadline()) == id)
+    })
+}
+
 fn letters_of(entry @ Entry { seq, time, write }: &Entry) -> Vec<Value> {
     let (kind, signer) = (write.body.action.kind(), write.signatures().next().map(|(key, _)| key));
+    let quotes_letter = as_letter(entry).is_some();
     let with = |mut letter: Value| {
+        if quotes_letter {
+            letter[QUOTES] = json!("");
+        }
         (letter["ns"], letter["seq"], letter["time"]) = (json!(write.body.ns), json!(seq), json!(time.0));
         (letter["kind"], letter["signer"]) = (json!(kind), json!(signer));
         if let Some(batch) = entry.batch() {

@@ -64,6 +64,13 @@ impl Rules {
     }
 }
 
+/// Why a worker has turned something down.
+pub(crate) struct Rejection {
+    pub error: String,
+    /// Whether the fault is known to lie in what was given. Otherwise it makes no dead letter.
+    pub is_sure: bool,
+}
+
 /// What all the parts of one reader have in common.
 pub(super) struct Shared {
     pub client: Client,
@@ -117,7 +124,7 @@ pub(crate) fn has_left(error: &ReadError, is_listed: bool) -> bool {
 /// What the part cannot go past yet, and why.
 enum Hold {
     /// The worker has just rejected it.
-    Rejected(Piece, String),
+    Rejected(Piece, Rejection),
     /// It is given again after a pause.
     Waiting(Piece),
     /// It tells of a loss, which has yet to be recorded.
@@ -180,8 +187,8 @@ impl Part {
     }
 
     /// It begins with a write or a notice that the worker has rejected.
-    pub fn hold_rejected(&mut self, piece: Piece, error: String) {
-        self.hold = Some(Hold::Rejected(piece, error).into());
+    pub fn hold_rejected(&mut self, piece: Piece, rejection: Rejection) {
+        self.hold = Some(Hold::Rejected(piece, rejection).into());
     }
 
     /// It begins by telling that the entries up to `after` are gone. For a catalog's mark that is all it does.
@@ -274,9 +281,11 @@ impl Part {
     async fn get_past(&mut self, hold: Box<Hold>) -> Option<Step> {
         let shared = self.shared.clone();
         let Shared { client, read, rules, .. } = &*shared;
-        let (mut piece, mut error, is_rejected) = match *hold {
-            Hold::Rejected(piece, error) => (piece, error, true),
-            Hold::Missed(piece) => (piece, "the entries were trimmed".into(), false),
+        let (mut piece, Rejection { mut error, is_sure }, is_rejected) = match *hold {
+            Hold::Rejected(piece, rejection) => (piece, rejection, true),
+            Hold::Missed(piece) => {
+                (piece, Rejection { error: "the entries were trimmed".into(), is_sure: true }, false)
+            }
             Hold::Backlog => return None,
             Hold::Partial(error) => {
                 self.is_over = true;
@@ -297,7 +306,7 @@ impl Part {
         piece.tries = piece.tries.saturating_add(1);
         let last_try = if is_rejected { rules.tries } else { 1 };
         let recorded = match &rules.dead_letters {
-            Some(letters) if piece.tries >= last_try => {
+            Some(letters) if is_sure && piece.tries >= last_try => {
                 Some(letters.record(client, &mut self.letter, &piece, &error).await)
             }
             _ => None,

@@ -88,7 +88,7 @@ impl Piece {
         self.entries.first().map_or(self.after.seq, |entry| entry.seq)
     }
 
-    /// Whether it has anything that a worker can reject.
+    /// Whether it has anything that can become a dead letter.
     pub fn is_work(&self) -> bool {
         !self.entries.is_empty() || matches!(self.notice, Some(Notice::Closed { .. } | Notice::Missed { .. }))
     }

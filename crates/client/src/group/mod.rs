@@ -17,7 +17,7 @@ pub use places::Lag;
 pub use shares::Shares;
 pub use tries::Tries;
 
-use crate::app_reader::{AppReader, Catalog, DeadLetters, Leeway, Rules, Turn, began_id};
+use crate::app_reader::{AppReader, Catalog, DeadLetters, Leeway, Rejection, Rules, Turn, began_id};
 use crate::client::Client;
 use keelway_format::{Action, FirstPolicy, NotYet, NsId, SecretKey, Time};
 use keelway_protocol::{Access, Answer, Cursor, Doubt, Draft, Outcome, Question, Read, ReadError, Start};
@@ -63,6 +63,8 @@ impl Group {
     const NAME_BYTES: usize = 128;
     const LEASES: std::ops::RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(3600);
     const ERROR_CHARS: usize = 1000;
+    /// How long a worker that starts waits to learn whether its dead-letter namespace exists.
+    const DEAD_LETTER_CHECK: Duration = Duration::from_secs(3);
     pub const DEFAULT_TRIES: u32 = 3;
     pub const DEFAULT_LEASE: Duration = Duration::from_secs(10);
 
@@ -176,14 +178,23 @@ impl Group {
         Ok((log, AppReader::new(client, read, catalog, rules)))
     }
 
+    /// A namespace that does not answer passes, since only a bad entry needs it, and waits for it.
     async fn check_dead_letter(&self, client: &Client) -> Result<(), GroupError> {
         let Some(ns) = self.dead_letter else { return Ok(()) };
-        match client.ask(ns, Access::Public, Question::AnyHead).await? {
-            _ if ns == self.source || ns == self.id(client) => {
-                Err(GroupError::Usage("dead letters need a namespace of their own: create one"))
+        if ns == self.source || ns == self.id(client) {
+            return Err(GroupError::Usage("dead letters need a namespace of their own: create one"));
+        }
+        let hasty = client.with_timeout(client.timeout.min(Self::DEAD_LETTER_CHECK));
+        match hasty.ask(ns, Access::Public, Question::AnyHead).await {
+            Ok(Answer::Head(head)) if head.item.size > 0 => Ok(()),
+            Ok(_) => Err(GroupError::Usage("the dead-letter namespace does not exist: create it")),
+            Err(ReadError::Timeout(_)) => {
+                (self.on_trouble)(&GroupError::Usage(
+                    "the dead-letter namespace does not answer: until it does, a bad entry holds up its own namespace",
+                ));
+                Ok(())
             }
-            Answer::Head(head) if head.item.size > 0 => Ok(()),
-            _ => Err(GroupError::Usage("the dead-letter namespace does not exist: create it")),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -316,8 +327,18 @@ impl Worker {
     /// Says that something in the last batch is bad. Its entries come again in smaller batches, until that is found.
     /// It then gets the group's [tries](Group::tries), while the other namespaces go on.
     pub fn reject(&mut self, error: impl ToString) {
+        self.turn_down(&error.to_string(), true);
+    }
+
+    /// As [`Worker::reject`], where the fault may be the sink's own. This try makes nothing a dead letter.
+    pub fn suspect(&mut self, error: impl ToString) {
+        self.turn_down(&error.to_string(), false);
+    }
+
+    fn turn_down(&mut self, error: &str, is_sure: bool) {
         if !self.has_asked {
-            drop(self.asks.send(Ask::Reject(error.to_string().chars().take(Group::ERROR_CHARS).collect())));
+            let error = error.chars().take(Group::ERROR_CHARS).collect();
+            drop(self.asks.send(Ask::Reject(Rejection { error, is_sure })));
         }
     }
 

@@ -6,7 +6,7 @@
 use super::{Claim, Group, GroupError, Shares, Tries};
 use super::{ledger::PLACES_PER_RECORD, log::Log, memos, record::Record, sieve::Sieve};
 use crate::app::{History, Rank};
-use crate::app_reader::{AppBatch, AppReader, DroppedData, Leeway, Piece, Turn, can_pass};
+use crate::app_reader::{AppBatch, AppReader, DroppedData, Leeway, Piece, Rejection, Turn, can_pass};
 use crate::client::Client;
 use crate::places::Places;
 use keelway_format::{Action, Change, Hash, NsId, Refusal, Seq};
@@ -27,7 +27,7 @@ pub(super) enum Ask {
     Resume(Vec<Cursor>),
     Commit,
     PutBack,
-    Reject(String),
+    Reject(Rejection),
     /// It is answered once the earlier ones are carried out.
     Flush(oneshot::Sender<()>),
 }
@@ -171,7 +171,7 @@ impl Seat {
                 }
                 Some(Ask::Commit) => self.commit().await?,
                 Some(Ask::PutBack) => self.put_back(),
-                Some(Ask::Reject(error)) => self.reject(error).await?,
+                Some(Ask::Reject(rejection)) => self.reject(rejection).await?,
                 Some(Ask::Flush(done)) => _ = done.send(()),
                 Some(Ask::Resume(own)) => self.resume(self.log.ledger.with_own(own, &self.reader.catalog)),
                 None => {}
@@ -298,15 +298,20 @@ impl Seat {
         }
     }
 
-    async fn reject(&mut self, error: String) -> Result<(), GroupError> {
-        if std::mem::take(&mut self.in_hand).is_empty() {
+    async fn reject(&mut self, rejection: Rejection) -> Result<(), GroupError> {
+        // Its entry has a letter, so the group goes on without it. A caller's own places have not moved.
+        if self.sieve.holds_spent_notice(self.group.tries) {
+            self.in_hand.retain(|_| !self.group.own_places);
+            return self.commit().await;
+        } else if std::mem::take(&mut self.in_hand).is_empty() {
             return Ok(());
         }
         self.has_put_back = true;
         let Some(piece) = self.sieve.reject() else { return Ok(()) };
-        let is_last_try = self.group.dead_letter.is_some() && piece.tries + 1 >= self.group.tries;
+        let is_last_try =
+            rejection.is_sure && self.group.dead_letter.is_some() && piece.tries + 1 >= self.group.tries;
         if let Some(note) = memos::giving_up(&piece).filter(|_| is_last_try) {
-            let cause = memos::Cause { ns: piece.ns().to_string(), error: error.clone() };
+            let cause = memos::Cause { ns: piece.ns().to_string(), error: rejection.error.clone() };
             let cause = Action::data(serde_json::to_vec(&cause).expect("a cause is JSON"));
             // If this is not saved, a successor's letter only lacks the error.
             let _ = self.client.send(Draft::shared(self.ns, self.group.key.clone(), cause)).await;
@@ -317,7 +322,7 @@ impl Seat {
                 return Ok(());
             }
         }
-        self.reader.hold(piece, error);
+        self.reader.hold(piece, rejection);
         Ok(())
     }
 
@@ -332,7 +337,7 @@ impl Seat {
                 piece.cuts().first().inspect(|cut| drop(piece.split_off(**cut)));
                 piece.tries = piece.tries.max(self.group.tries - 1);
                 let error = self.log.causes.get(&piece.ns()).map_or(UNKNOWN_ERROR, String::as_str);
-                self.reader.hold(piece, error.into());
+                self.reader.hold(piece, Rejection { error: error.into(), is_sure: true });
             } else {
                 rest.push(piece);
             }

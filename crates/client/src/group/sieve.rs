@@ -46,6 +46,11 @@ impl Sieve {
         self.in_hand.clear();
     }
 
+    /// Whether the last batch is only the notice of a dead letter, and has had the last of its `tries`.
+    pub fn holds_spent_notice(&self, tries: u32) -> bool {
+        matches!(&self.in_hand[..], [piece] if !piece.is_work() && piece.tries + 1 >= tries)
+    }
+
     /// The last batch is rejected. Returns the one write or notice that is to blame, once that is known. No later piece
     /// of its namespace is given then.
     pub fn reject(&mut self) -> Option<Piece> {
@@ -54,7 +59,7 @@ impl Sieve {
         let second = match &mut first[..] {
             [] => return None,
             [piece] => match &piece.cuts()[..] {
-                [] if piece.is_work() => {
+                [] if piece.is_work() || piece.notice.is_some() => {
                     self.forget(piece.ns());
                     return first.pop();
                 }

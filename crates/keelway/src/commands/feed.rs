@@ -241,10 +241,12 @@ impl Feed {
         }
     }
 
-    /// Has a worker look for what its sink rejects in the last batch.
-    pub fn reject(&mut self, error: &anyhow::Error) {
-        if let Origin::Group(worker) = &mut self.origin {
-            worker.reject(format_args!("{error:#}"));
+    /// Has a worker look for what its sink rejects in the last batch. Unless it `is_sure`, that is no dead letter.
+    pub fn reject(&mut self, error: &anyhow::Error, is_sure: bool) {
+        match &mut self.origin {
+            Origin::Group(worker) if is_sure => worker.reject(format_args!("{error:#}")),
+            Origin::Group(worker) => worker.suspect(format_args!("{error:#}")),
+            _ => {}
         }
     }
 

@@ -2,15 +2,17 @@
  * A group's dead-letter namespace, which records all that the group goes past without having dealt with it.
  *
  * A recovery can lose a letter and keep its entry. So each namespace's place comes with a note of its last letter.
+ *
+ * Groups may read each other's letters. A letter that quotes one says so, and is never quoted in turn.
  */
 
 import { letterId } from "../app-notes.js";
 import type { Piece } from "../app-pieces.js";
-import { bare, isError, markAt } from "../app-starts.js";
+import { bare, isError, markAt, NO_ANSWER } from "../app-starts.js";
 import type { Client } from "../client.js";
 import { type Place, printPlace } from "../feed.js";
 import type { Entry } from "../format/page.js";
-import type { Signer } from "../format/write.js";
+import { parseId, printId, type Signer } from "../format/write.js";
 import { NO_ENTRY } from "../lane.js";
 import { upTo } from "../lineage.js";
 import { ReadError, saved, type Written } from "../outcome.js";
@@ -19,6 +21,9 @@ import { isUnused } from "../writes.js";
 /** A longer payload might not fit one letter as JSON text, so it goes as Base64, in parts of the second size. */
 const TEXT_BYTES = 128 << 10;
 const PART_BYTES = 512 << 10;
+
+/** How long a worker that starts waits to learn whether its dead-letter namespace exists. */
+const CHECK_MS = 3000;
 
 const utf8 = new TextDecoder("utf-8", { ignoreBOM: true, fatal: true });
 const base64 = (bytes: Uint8Array) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
@@ -31,16 +36,30 @@ function textOf(data: Uint8Array): string | undefined {
   }
 }
 
-function lettersOf({
-  ns,
-  seq,
-  time,
-  kind,
-  signer,
-  batch,
-  data,
-}: Entry): { seq: number; kind: string; part?: number }[] {
-  const place = { ns, seq, time, kind, signer, batch };
+interface Letter {
+  seq: number;
+  kind: string;
+  part?: number;
+  /** A letter that quotes a letter holds the name of its own write, which no copy of the payload has. */
+  quotes_letter?: string | undefined;
+}
+
+/** An entry's payload, if that has the form of a letter. */
+function asLetter({ data }: Entry): Record<string, unknown> | undefined {
+  try {
+    const letter = JSON.parse(utf8.decode(data)) as Record<string, unknown>;
+    return ["group", "error", "ns"].every((field) => typeof letter[field] === "string") ? letter : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+function lettersOf(entry: Entry): Letter[] {
+  const [{ ns, seq, time, kind, signer, batch, data }, quoted] = [entry, asLetter(entry)];
+  const name = quoted?.quotes_letter;
+  if (typeof name === "string" && !/\p{Surrogate}/u.test(name) && printId(parseId(name, 0)) === entry.id)
+    return [];
+  const place = { ns, seq, time, kind, signer, batch, quotes_letter: quoted && "" };
   if (kind !== "data") return [place];
   const text = data.length <= TEXT_BYTES ? textOf(data) : undefined;
   const parts = Math.ceil(data.length / PART_BYTES);
@@ -69,11 +88,19 @@ export class DeadLetters {
     private readonly key: Signer,
   ) {}
 
+  /** A namespace that does not answer passes, since only a bad entry needs it, and waits for it. */
   async check(source: string): Promise<void> {
     if (this.ns === source || this.ns === this.group)
       throw new TypeError("dead letters need a namespace of their own: create one");
-    if ((await this.client.size(this.ns, {})) === 0)
-      throw new TypeError("the dead-letter namespace does not exist: create it");
+    try {
+      if ((await this.client.size(this.ns, { timeoutMs: CHECK_MS })) === 0)
+        throw new TypeError("the dead-letter namespace does not exist: create it");
+    } catch (error) {
+      if (!isError(error, ...NO_ANSWER)) throw error;
+      console.warn(
+        "the dead-letter namespace does not answer: until it does, a bad entry holds up its own namespace",
+      );
+    }
   }
 
   /** The note of a namespace's last letter, if it is among these places. */
@@ -125,11 +152,7 @@ export class DeadLetters {
     for (const letter of [...entries.flatMap(lettersOf), ...(notice ? [notice] : [])]) {
       const era = upTo(after.lineage ?? [], letter.seq).at(-1)?.era ?? after.era ?? 0;
       const id = `${group} ${ns} ${letter.kind} ${letter.seq}@${era} ${"part" in letter ? letter.part : 0}`;
-      const seq = await this.keep(
-        id,
-        since,
-        JSON.stringify({ ...letter, group, error, era: era || undefined }),
-      );
+      const seq = await this.keep(id, since, { ...letter, group, error, era: era || undefined });
       const present = this.client.knownEra(this.ns);
       // The answer has told the client of any recovery, which the new note must not hide.
       await this.checkNote(noted, ns, before);
@@ -152,9 +175,12 @@ export class DeadLetters {
    * Sees to it that the namespace has a letter of this name, and gives its number. A name stays taken once its letter is
    * trimmed, so the next letter is named after that one. A key that may not read gives the note as `since`.
    */
-  private async keep(name: string, since: string | undefined, text: string): Promise<number> {
+  private async keep(name: string, since: string | undefined, letter: object): Promise<number> {
     const { client, ns, key } = this;
     for (let id = since ? `${name} since ${since}` : name; ;) {
+      const text = JSON.stringify(letter, (field, value: unknown) =>
+        field === "quotes_letter" && value === "" ? id : value,
+      );
       const asked = await client.write(ns, text, { key, id, expectSeq: NO_ENTRY });
       if (isUnused(asked)) return numberIn(await client.write(ns, text, { key, id }));
       const at = numberIn(asked);

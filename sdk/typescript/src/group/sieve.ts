@@ -32,6 +32,13 @@ export class Sieve {
     return pieces;
   }
 
+  /** Whether the last batch is only the notice of a dead letter, and has had the last of its `tries`. */
+  holdsSpentNotice(tries: number): boolean {
+    return (
+      this.inHand.length === 1 && this.inHand.every((one) => !isWork(one) && (one.tries ?? 0) + 1 >= tries)
+    );
+  }
+
   /**
    * The last batch is rejected. Returns the one write or notice that is to blame, once that is known. No later piece of
    * its namespace is given then.
@@ -46,7 +53,7 @@ export class Sieve {
       this.waiting.unshift(pieces.slice(0, pieces.length >> 1), pieces.slice(pieces.length >> 1));
     } else if (piece) {
       const cuts = cutsOf(piece);
-      if (cuts.length === 0 && isWork(piece)) {
+      if (cuts.length === 0 && (isWork(piece) || piece.notice)) {
         this.waiting = this.waiting.map((later) => later.filter(({ ns }) => ns !== piece.ns));
         return piece;
       }

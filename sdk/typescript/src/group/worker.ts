@@ -95,7 +95,10 @@ export class Worker implements AsyncIterable<WorkerBatch> {
         this.rejection = undefined;
         yield batch;
         if (this.rejection === undefined) await this.commit(cursors);
-        else await this.sift(this.rejection);
+        else if (!this.sieve.holdsSpentNotice(this.reader.lastTry ?? Infinity))
+          await this.sift(this.rejection);
+        // Its entry has a letter, so the group goes on without it. A caller's own places have not moved.
+        else if (!this.options.places) await this.commit(cursors);
       }
     } finally {
       await this.leave();

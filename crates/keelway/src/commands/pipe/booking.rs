@@ -3,43 +3,55 @@
 //! After any doubt it leaves its group with the batch uncommitted, and connects and joins again. The new claim shuts
 //! out its own statement that may still be under way, and goes on from what is stored.
 
+use super::blame::{self, Blame, Rejection};
 use super::postgres::{Database, Session};
-use super::{Rejection, sieves};
 use crate::outage::{Outage, Patience};
 use crate::{commands::feed::Feed, exit::Exit, signals};
-use anyhow::Result;
-use keelway_client::{Client, Group, Turn};
+use anyhow::{Result, anyhow};
+use keelway_client::{Access, AppBatch, Client, Group, Read, Turn};
+use keelway_format::{Entry, Seq};
 use tokio_util::sync::CancellationToken;
 
-struct Booking {
+/// So many entries on each side of a suspect are tried in its place, to show that the table takes any.
+const NEIGHBOURS: Seq = 4;
+/// Each batch that is booked lets the next be larger by one part in this many.
+const GROWTH: usize = 8;
+
+struct Booking<'a> {
+    client: &'a Client,
+    database: &'a Database,
     group: Group,
     stop: CancellationToken,
-    patience: Patience,
+    patience: &'a Patience,
+    blame: Blame,
+    /// The most writes in one statement. A batch's size alone can break a time-out or a connection, so it halves then.
+    most_writes: usize,
 }
 
-pub async fn run(client: &Client, group: Group, database: Database) -> Result<Exit> {
-    let stop = signals::defer()?;
-    let patience = Patience::new(group.follow, database.timeout, stop.clone());
-    let booking = Booking { group: Group { own_places: true, ..group }, stop, patience };
+pub async fn run(client: &Client, group: Group, database: &Database) -> Result<Exit> {
+    let (stop, blame) = (signals::defer()?, Blame::new(blame::sieves(&group)));
+    let patience = &Patience::new(group.follow, database.timeout, stop.clone());
+    let group = Group { own_places: true, ..group };
+    let mut booking = Booking { client, database, group, stop, patience, blame, most_writes: usize::MAX };
     let step = async || {
-        let ended = booking.work(client, &database).await;
+        let ended = booking.work().await;
         // Only the next try, with more patience, can show whether that was an outage.
         if database.may_be_slow.take() {
-            booking.patience.renew();
+            patience.renew();
         }
         ended
     };
-    booking.patience.outlast(step).await
+    patience.outlast(step).await
 }
 
-impl Booking {
-    async fn work(&self, client: &Client, database: &Database) -> Result<Exit> {
+impl Booking<'_> {
+    async fn work(&mut self) -> Result<Exit> {
+        let (client, database, stop) = (self.client, self.database, self.stop.clone());
         let open = async { anyhow::Ok((database.connect().await?, client.join(self.group.clone()).await?)) };
-        let Some((mut session, worker)) = self.stop.run_until_cancelled(open).await.transpose()? else {
+        let Some((mut session, worker)) = stop.run_until_cancelled(open).await.transpose()? else {
             return Ok(Exit::Done);
         };
         let mut feed = Feed::of_group(worker);
-        let stop = self.stop.clone();
         let drained = tokio::select! {
             drained = self.drain(&mut feed, &mut session) => drained,
             () = async { stop.cancelled().await; tokio::time::sleep(database.timeout).await } => {
@@ -53,7 +65,7 @@ impl Booking {
         ended
     }
 
-    async fn drain(&self, feed: &mut Feed, session: &mut Session<'_>) -> Result<()> {
+    async fn drain(&mut self, feed: &mut Feed, session: &mut Session<'_>) -> Result<()> {
         let mut claim = None;
         while let Some(turn) =
             self.stop.run_until_cancelled(tokio::time::timeout(self.group.lease, feed.turn())).await
@@ -68,11 +80,12 @@ impl Booking {
             };
             match turn? {
                 Some(Turn::Claimed(new)) => feed.resume(session.take_up(*claim.insert(new)).await?),
+                Some(Turn::Entries(batch)) if blame::size(&batch) > self.most_writes => {
+                    feed.reject(&anyhow!("the batch is too large"), false);
+                }
                 Some(Turn::Entries(batch)) => {
-                    match session.book(&batch).await {
-                        Err(error) if sieves(&self.group) && error.is::<Rejection>() => feed.reject(&error),
-                        booked => booked?,
-                    }
+                    let booked = self.book(session, &batch).await;
+                    self.blame.settle(feed, &batch, booked)?;
                     self.patience.renew();
                 }
                 Some(Turn::Failed(..)) => {}
@@ -80,5 +93,42 @@ impl Booking {
             }
         }
         Ok(())
+    }
+
+    async fn book(&mut self, session: &mut Session<'_>, batch: &AppBatch) -> Result<()> {
+        let mut booked = session.book(batch).await;
+        if let Some(suspect) = self.blame.suspect(batch, &booked)
+            && self.takes_a_neighbour(session, suspect).await?
+        {
+            // The set-up may have been mended just now.
+            self.blame.note_proof();
+            booked = session.book(batch).await;
+        }
+        self.most_writes = match &booked {
+            Ok(()) => self.most_writes.saturating_add(self.most_writes / GROWTH + 1),
+            Err(error) if error.downcast_ref().is_some_and(|why: &Rejection| why.is_sure) => self.most_writes,
+            Err(_) => blame::size(batch).div_ceil(2).max(1),
+        };
+        booked
+    }
+
+    /// Without this, a suspect would hold up the entries behind it until another namespace had data.
+    async fn takes_a_neighbour(&self, session: &mut Session<'_>, suspect: &Entry) -> Result<bool> {
+        let (first, last) = suspect.batch().map_or((suspect.seq, suspect.seq), |all| all.into_inner());
+        let read = Read { access: Access::Key(self.group.key.clone()), ..Read::new(suspect.write.body.ns) };
+        for (from, to) in
+            [(last + 1, last + NEIGHBOURS), (first.saturating_sub(NEIGHBOURS).max(1), first - 1)]
+        {
+            // What cannot be read proves nothing.
+            let Ok(mut reader) = self.client.read(read.clone().from(from).to(to)).await else { continue };
+            while let Some(Ok(batch)) = reader.next_batch().await {
+                for other in batch.entries.iter().filter(|other| other.write.payload().is_some()) {
+                    if session.would_take(suspect, other).await? {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
     }
 }

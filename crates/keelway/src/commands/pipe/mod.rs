@@ -1,5 +1,6 @@
 //! `keelway pipe`: feeds batches to a command, a webhook or PostgreSQL, and moves on once each is taken.
 
+mod blame;
 mod booking;
 mod hosts;
 mod lag;
@@ -13,6 +14,7 @@ use super::read::{First, Source};
 use crate::outage::{Outage, Patience};
 use crate::{context::Context, exit::Exit, print, print::Out, signals};
 use anyhow::{Context as _, Result, bail};
+use blame::{Blame, Rejection};
 use keelway_client::{AppBatch, Cursor, Group, Start};
 use keelway_format::Seq;
 use postgres::Database;
@@ -74,16 +76,6 @@ pub struct Args {
     new: bool,
 }
 
-/// A sink's failure that one of the entries may have caused.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-struct Rejection(String);
-
-/// Whether a worker looks for the entry that is to blame. Otherwise it has nothing to go on with, and ends.
-fn sieves(group: &Group) -> bool {
-    group.is_app || group.dead_letter.is_some()
-}
-
 enum Sink {
     Command(String),
     Webhook(Webhook),
@@ -108,7 +100,7 @@ impl Args {
         }
         let last: Option<Seq> = self.to.as_ref().and_then(|to| to.parse().ok());
         let (follow, timeout, sieves) =
-            (self.source.follow, context.global.timeout, group.as_ref().is_some_and(sieves));
+            (self.source.follow, context.global.timeout, group.as_ref().is_some_and(blame::sieves));
         let mut sink = match (&self.exec, self.to.as_deref().filter(|_| last.is_none()), &group) {
             (.., Some(_)) if last.is_some() => {
                 bail!(Exit::Usage.because("a group has no last entry: leave out --to"))
@@ -117,7 +109,7 @@ impl Args {
             (None, Some(url), _) if !url.starts_with("postgres") => {
                 // Without either, a webhook that is down would end the worker before its time-out.
                 let rejects_with_500 = sieves && (follow || self.dead_letter.is_some());
-                Sink::Webhook(Webhook::new(url, timeout, rejects_with_500)?)
+                Sink::Webhook(Webhook::new(url, timeout, sieves, rejects_with_500)?)
             }
             (None, Some(url), Some(group)) => {
                 let client = context.client()?;
@@ -128,7 +120,7 @@ impl Args {
                     self.closes || self.skip_trimmed,
                     timeout,
                 )?;
-                return booking::run(client, group.clone(), database).await;
+                return booking::run(client, group.clone(), &database).await;
             }
             (None, Some(_), None) => {
                 bail!(Exit::Usage.because("PostgreSQL keeps a group's places: add --group NAME"))
@@ -174,22 +166,18 @@ impl Sink {
         with_ns: bool,
         sieves: bool,
     ) -> Result<()> {
+        let mut blame = Blame::new(sieves);
         while let Some(batch) = stop.run_until_cancelled(feed.next()).await.transpose()?.flatten() {
             let is_owed = || batch.claim.is_none_or(|claim| feed.holds(claim));
-            match self.take(&batch, with_ns, patience, is_owed).await {
-                Err(error) if sieves && error.is::<Rejection>() && !stop.is_cancelled() => {
-                    feed.reject(&error)
-                }
-                taken => taken.with_context(|| {
-                    let entries = match (batch.entries.first(), batch.entries.last()) {
-                        (Some(first), Some(last)) if !with_ns => {
-                            format!("entries {} to {}", first.seq, last.seq)
-                        }
-                        _ => format!("{} entries", batch.entries.len()),
-                    };
-                    format!("the place has not moved past {entries}")
-                })?,
-            }
+            let taken = self.take(&batch, with_ns, patience, is_owed).await;
+            let settled = if stop.is_cancelled() { taken } else { blame.settle(feed, &batch, taken) };
+            settled.with_context(|| {
+                let entries = match (batch.entries.first(), batch.entries.last()) {
+                    (Some(first), Some(last)) if !with_ns => format!("entries {} to {}", first.seq, last.seq),
+                    _ => format!("{} entries", batch.entries.len()),
+                };
+                format!("the place has not moved past {entries}")
+            })?;
         }
         Ok(())
     }
@@ -216,7 +204,7 @@ impl Sink {
                         Some(0) => Ok(()),
                         Some(TRY_AGAIN) if fence.is_some() => Err(Outage::error(trouble)),
                         Some(code) if CANNOT_RUN.contains(&code) => bail!(trouble),
-                        _ => bail!(Rejection(trouble)),
+                        _ => bail!(Rejection::sure(trouble)),
                     }
                 };
                 patience.outlast(step).await

@@ -4,133 +4,25 @@
 //! open between two messages, so a worker that freezes holds no lock against the one that takes over. No statement is
 //! prepared under a name, which behind a pooler could be another pipe's.
 
-use super::{Rejection, hosts};
+mod errors;
+mod sql;
+
+use super::{blame::Rejection, hosts};
 use crate::{commands::feed::NoticeLine, exit::Exit, outage::Outage};
-use anyhow::{Context as _, Result, anyhow, ensure};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
+use errors::{Fault, failure, outage};
 use keelway_client::{AppBatch, Claim, Cursor};
 use keelway_format::{Entry, NsId};
-use std::{cell::Cell, collections::HashMap, error::Error as _, fmt::Display, io, time::Duration};
+use sql::{ADD_ERA, AT_WORK, ENTRIES, FENCES, HELD, IS_KEY, LACKS_ERA, NOTICES, PLACES, RAISE_FENCES};
+use std::{cell::Cell, collections::HashMap, time::Duration};
 use tokio::{task::JoinSet, time::Instant};
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Config, Error, NoTls, Row, config::SslMode, error::DbError, error::SqlState};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-const FENCES: &str = "grp text, share smallint, fence bigint not null, primary key (grp, share)";
-const PLACES: &str =
-    r#"grp text collate "C", ns text collate "C", cursor text not null, primary key (grp, ns)"#;
-const ENTRIES: &str = r#"
-    ns text collate "C", seq bigint, time timestamptz not null, kind text not null, signer text, data text, bytes bytea,
-    primary key (ns, seq)"#;
-
-const NOTICES: &str = r#"
-    grp text collate "C", ns text collate "C", kind text, seq bigint, first bigint, time timestamptz,
-    era integer not null default 0, primary key (grp, ns, kind, seq, era)"#;
-
-const LACKS_ERA: &str = "select not exists (select from pg_attribute where attrelid = to_regclass('keelway_notices') and attname = 'era')";
-
-/// For a table of 0.6.0, which is left as it is until a recovered namespace has a notice.
-const ADD_ERA: &str = "alter table keelway_notices add column if not exists era integer not null default 0, \
-    drop constraint if exists keelway_notices_pkey, add primary key (grp, ns, kind, seq, era)";
-
-const RAISE_FENCES: &str = "
-    insert into keelway_fences select $1, unnest($2), $3
-    on conflict (grp, share) do update set fence = greatest(keelway_fences.fence, excluded.fence)";
-
-const HELD: &str = "
-    with held as (
-        select count(*) = cardinality($2) and not exists (
-            select from unnest($4, $5) known (ns, cursor) where known.cursor is distinct from
-                (select cursor from keelway_places stored where grp = $1 and stored.ns = known.ns)
-        ) as is_whole from (
-            select from keelway_fences where grp = $1 and share = any($2) and fence = $3 order by share for share) shares
-    )";
-
-const ROWS: &str = "
-    , given (ns, seq, time, kind, signer, data, bytes) as (
-        select unnest($6), unnest($7), to_timestamp(0) + unnest($8) * interval '1 ms',
-            unnest($9), unnest($10), unnest($11), unnest($12)
-    )";
-
-/// For a table in which another group has booked some of the entries. Only an equal row is a repeat, since a recovery
-/// gives numbers again, so the second insert fails on any other. The order keeps two groups from a deadlock.
-const BOOK_LACKING: &str = "
-    , booked as (
-        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes)
-        select given.* from given, may_book where is_whole order by ns, seq on conflict (ns, seq) do nothing returning 1
-    ), differing as (
-        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes)
-        select given.* from held, given join ENTRIES stored using (ns, seq)
-        where is_whole and (given.time, given.signer, given.data, given.bytes)
-            is distinct from (stored.time, stored.signer, stored.data, stored.bytes)
-    )";
-
-/// `ENTRIES` stands for the table's name.
-const BOOK: &str = "
-    , booked as (
-        insert into ENTRIES (ns, seq, time, kind, signer, data, bytes) select given.* from given, may_book where is_whole
-        returning 1
-    )";
-
-const MOVE: &str = "
-    , moved as (
-        insert into keelway_places select $1, left(cursor, 64), cursor from held, unnest($13) cursor where is_whole
-        on conflict (grp, ns) do update set cursor = excluded.cursor
-    )";
-
-/// The parts of a statement run in no set order, and their triggers fire in the order in which they ran. So each of
-/// these counts the rows of the one before: what was missed, the entries, and the closes. A seek tells a close again.
-fn in_order(book: &str, notices: &[NoticeLine]) -> String {
-    let after =
-        |part: &str| format!("select is_whole and (select count(*) from {part}) >= 0 as is_whole from held");
-    let (column, era) = if notices.iter().any(|line| line.era.is_some()) {
-        (", era", ", coalesce(era, 0)")
-    } else {
-        ("", "")
-    };
-    let tell = |kind: &str, gate: &str| {
-        notices.iter().any(|line| line.notice.kind() == kind).then(|| {
-            format!(
-                ", {kind} as (
-                    insert into keelway_notices (grp, ns, kind, seq, first, time{column})
-                    select $1, ns, kind, seq, first, to_timestamp(0) + time * interval '1 ms'{era}
-                    from ({gate}) gate, jsonb_to_recordset($14::jsonb)
-                        as notice (ns text, kind text, seq bigint, first bigint, time bigint, era integer)
-                    where is_whole and kind = '{kind}' on conflict do nothing returning 1
-                )"
-            )
-        })
-    };
-    let (held, closed) = ("select is_whole from held", tell("closed", &after("booked")).unwrap_or_default());
-    let (missed, gate) =
-        tell("missed", held).map_or((String::new(), held.into()), |part| (part, after("missed")));
-    format!("{missed}, may_book as ({gate}){book}{closed}")
-}
-
-/// It is null if the server does not track its statements.
-const AT_WORK: &str = "
-    select case when current_setting('track_activities')::boolean then exists (
-        select from pg_stat_activity
-        where starts_with(query, $1) and state = 'active' and coalesce(wait_event_type, '') not in ('Lock', 'Client')
-    ) end";
-
 const SILENT: &str = "no answer came within --timeout";
-/// The errors that a row can cause: a bad value, a constraint, one too large for an index, and a trigger's exception.
-const REJECTING: [&str; 4] = ["22", "23", "54000", "P0001"];
-const POOLERS_PASSING: [&str; 6] = [
-    "server_login_retry",
-    "cannot connect",
-    "conn crashed",
-    "shutting down",
-    "no more connections",
-    "_timeout",
-];
 
 type Values<'a> = &'a [(&'a (dyn ToSql + Sync), Type)];
-
-/// A failure after which a new connection and a new claim may go on.
-fn outage(what: impl Display) -> anyhow::Error {
-    Outage::error(format_args!("PostgreSQL: {what}"))
-}
 
 pub struct Database {
     hosts: Vec<Config>,
@@ -229,27 +121,6 @@ impl Database {
     }
 }
 
-fn failure(error: Error) -> anyhow::Error {
-    let (can_pass, error) = (can_pass(&error), anyhow!(error));
-    if can_pass { outage(format_args!("{error:#}")) } else { error.context("PostgreSQL") }
-}
-
-/// A lost connection, a conflict, a shortage, a shutdown, a lock's time-out or a standby. A wrong password, a missing
-/// right and a bad certificate do not pass.
-fn can_pass(error: &Error) -> bool {
-    match error.as_db_error().map(|error| (error.code().code(), error.message())) {
-        // pgbouncer gives this code to all of its own errors, refused logins too, so only the words tell them apart.
-        Some(("08P01", said)) => POOLERS_PASSING.iter().any(|words| said.contains(words)),
-        Some((code, _)) => {
-            ["080", "40", "53", "57", "55P03", "25006"].iter().any(|class| code.starts_with(class))
-        }
-        None => {
-            let cause = error.source().and_then(|cause| cause.downcast_ref::<io::Error>());
-            error.is_closed() || cause.is_some_and(|cause| cause.kind() != io::ErrorKind::InvalidData)
-        }
-    }
-}
-
 pub struct Session<'a> {
     database: &'a Database,
     client: Client,
@@ -285,6 +156,8 @@ impl Session<'_> {
     }
 
     async fn prepare(&mut self) -> Result<()> {
+        let is_read_only = self.is("select current_setting('transaction_read_only')::boolean", &[]).await?;
+        ensure!(!is_read_only, outage("the server is a standby, or takes only reads"));
         let tables =
             [("keelway_fences", FENCES), ("keelway_places", PLACES), (&self.database.table, ENTRIES)];
         let notices = self.database.has_notices.then_some(("keelway_notices", NOTICES));
@@ -318,11 +191,18 @@ impl Session<'_> {
 
     /// Fails if the database has gone back, or another worker has taken over.
     pub async fn check(&self, claim: Claim) -> Result<()> {
-        self.if_held(claim, &[], "", &[]).await
+        self.if_held(claim, &[], "", &[]).await?.map_err(failure)
     }
 
     /// Runs `work` only if the claim's fences stand, and these cursors' namespaces are where this session left them.
-    async fn if_held(&self, claim: Claim, cursors: &[Cursor], work: &str, more: Values<'_>) -> Result<()> {
+    /// The inner error is the statement's own.
+    async fn if_held(
+        &self,
+        claim: Claim,
+        cursors: &[Cursor],
+        work: &str,
+        more: Values<'_>,
+    ) -> Result<Result<(), Error>> {
         let (shares, fence) = columns(claim);
         let namespaces =
             Vec::from_iter(cursors.iter().map(|cursor| cursor.ns.to_string()).chain(self.last_moved.clone()));
@@ -340,69 +220,128 @@ impl Session<'_> {
         let began = Instant::now();
         let is_held: bool = tokio::select! {
             biased;
-            row = self.client.query_typed_one(&statement, &values) => row.map_err(failure)?.try_get(0)?,
+            row = self.client.query_typed_one(&statement, &values) => match row {
+                Ok(row) => row.try_get(0)?,
+                Err(error) => return Ok(Err(error)),
+            },
             silence = self.database.until_stalled(&label) => return Err(silence),
         };
         self.database.patience.set(self.database.timeout.max(2 * began.elapsed()));
         ensure!(is_held, outage("another worker has taken over, or the stored places were changed"));
-        Ok(())
+        Ok(Ok(()))
     }
 
+    /// A failure is an outage, a [`Rejection`], or a fault of the set-up that no row has caused.
     pub async fn book(&mut self, batch: &AppBatch) -> Result<()> {
         let AppBatch { entries, cursors, claim, .. } = batch;
-        fn column<'a, T>(entries: &'a [Entry], value: impl Fn(&'a Entry) -> T) -> Vec<T> {
-            entries.iter().map(value).collect()
+        let (claim, mut rows) = (claim.expect("it is a worker's batch"), Vec::new());
+        for entry in entries {
+            rows.push((entry, self.as_text(entry.write.payload().map(|bytes| &bytes[..])).await?));
         }
-        let (mut texts, mut others) = (Vec::new(), Vec::new());
-        for payload in column(entries, |entry| entry.write.payload().map(|bytes| &bytes[..])) {
-            let text = self.as_text(payload).await?;
-            texts.push(text);
-            others.push(payload.filter(|_| text.is_none()));
-        }
-        let signer = |entry: &Entry| entry.write.signatures().next().map(|(key, _)| key.to_string());
-        let values: Values = &[
-            (&column(entries, |entry| entry.write.body.ns.to_string()), Type::TEXT_ARRAY),
-            (&column(entries, |entry| entry.seq as i64), Type::INT8_ARRAY),
-            (&column(entries, |entry| entry.time.0 as i64), Type::INT8_ARRAY),
-            (&column(entries, |entry| entry.write.body.action.kind()), Type::TEXT_ARRAY),
-            (&column(entries, signer), Type::TEXT_ARRAY),
-            (&texts, Type::TEXT_ARRAY),
-            (&others, Type::BYTEA_ARRAY),
-            (&Vec::from_iter(cursors.iter().map(Cursor::to_string)), Type::TEXT_ARRAY),
-        ];
         let notices = Vec::from_iter(NoticeLine::each(batch));
         if notices.iter().any(|line| line.era.is_some()) && self.is(LACKS_ERA, &[]).await? {
             let added = self.database.answer(self.client.batch_execute(ADD_ERA)).await;
             added
                 .with_context(|| format!("a notice needs its era: have the table's owner run `{ADD_ERA}`"))?;
         }
-        let told = serde_json::to_string(&notices)?;
-        let told: Values = if notices.is_empty() { &[] } else { &[(&told, Type::TEXT)] };
-        let values = &[values, told].concat();
+        let told = (!notices.is_empty()).then(|| serde_json::to_string(&notices)).transpose()?;
         loop {
-            let book =
-                if self.shares_table { BOOK_LACKING } else { BOOK }.replace("ENTRIES", &self.database.table);
-            let work = format!("{ROWS}{}{MOVE}", in_order(&book, &notices));
-            let Err(error) =
-                self.if_held(claim.expect("it is a worker's batch"), cursors, &work, values).await
+            let work = sql::book(&self.database.table, self.shares_table, &notices);
+            let Err(error) = self.insert(claim, &work, &rows, cursors, told.as_deref()).await? else { break };
+            let (Some(said), fault @ (Fault::Row | Fault::Unclear)) =
+                (error.as_db_error(), Fault::of(&error))
             else {
-                break;
+                return Err(failure(error));
             };
-            let Some(said) = error.downcast_ref().and_then(Error::as_db_error) else { return Err(error) };
-            if *said.code() != SqlState::UNIQUE_VIOLATION {
-                let is_rejected = REJECTING.iter().any(|class| said.code().code().starts_with(class));
-                ensure!(!is_rejected, Rejection(format!("PostgreSQL: {}", said.message())));
-                return Err(error);
+            if *said.code() == SqlState::UNIQUE_VIOLATION {
+                if !self.shares_table && self.has_rows(entries).await? {
+                    self.shares_table = true;
+                    continue;
+                } else if self.is_of_the_key(said).await? {
+                    let cure = if self.shares_table {
+                        "delete it if a recovery has lost it"
+                    } else {
+                        "groups that share a table need the right to select from it"
+                    };
+                    return Err(
+                        failure(error).context(format!("the table has another row for an entry: {cure}"))
+                    );
+                }
             }
-            if std::mem::replace(&mut self.shares_table, true) {
-                ensure!(is_of_the_key(said), Rejection(format!("PostgreSQL: {}", said.message())));
-                return Err(error
-                    .context("the table has another row for an entry: delete it if a recovery has lost it"));
+            // What also fails with no rows is not their fault.
+            if super::blame::size(batch) <= 1
+                && let Err(bare) = self.insert(claim, &work, &[], &[], told.as_ref().map(|_| "[]")).await?
+                && (bare.code() == error.code() || Fault::of(&bare) == Fault::Outage)
+            {
+                return Err(failure(bare));
             }
+            bail!(Rejection {
+                said: format!("PostgreSQL: {}", said.message()),
+                is_sure: fault == Fault::Row
+            });
         }
         self.known.extend(cursors.iter().map(|cursor| (cursor.ns.to_string(), cursor.to_string())));
         self.last_moved = cursors.first().map(|cursor| cursor.ns.to_string());
         Ok(())
+    }
+
+    /// Runs a statement of [`sql::book`]. Each row is an entry, with its payload if that is text.
+    async fn insert(
+        &self,
+        claim: Claim,
+        work: &str,
+        rows: &[(&Entry, Option<&str>)],
+        cursors: &[Cursor],
+        notices: Option<&str>,
+    ) -> Result<Result<(), Error>> {
+        fn column<T>(rows: &[(&Entry, Option<&str>)], value: impl Fn(&Entry) -> T) -> Vec<T> {
+            rows.iter().map(|(entry, _)| value(entry)).collect()
+        }
+        let signer = |entry: &Entry| entry.write.signatures().next().map(|(key, _)| key.to_string());
+        let bytes =
+            rows.iter().map(|(entry, text)| Some(&entry.write.payload().filter(|_| text.is_none())?[..]));
+        let values: Values = &[
+            (&column(rows, |entry| entry.write.body.ns.to_string()), Type::TEXT_ARRAY),
+            (&column(rows, |entry| entry.seq as i64), Type::INT8_ARRAY),
+            (&column(rows, |entry| entry.time.0 as i64), Type::INT8_ARRAY),
+            (&column(rows, |entry| entry.write.body.action.kind()), Type::TEXT_ARRAY),
+            (&column(rows, signer), Type::TEXT_ARRAY),
+            (&Vec::from_iter(rows.iter().map(|(_, text)| *text)), Type::TEXT_ARRAY),
+            (&Vec::from_iter(bytes), Type::BYTEA_ARRAY),
+            (&Vec::from_iter(cursors.iter().map(Cursor::to_string)), Type::TEXT_ARRAY),
+            (&notices, Type::TEXT),
+        ];
+        self.if_held(claim, cursors, work, &values[..values.len() - usize::from(notices.is_none())]).await
+    }
+
+    /// Whether the table has a row for any of these entries, as far as the worker may see.
+    async fn has_rows(&self, entries: &[Entry]) -> Result<bool> {
+        let (namespaces, numbers): (Vec<_>, Vec<_>) =
+            entries.iter().map(|entry| (entry.write.body.ns.to_string(), entry.seq as i64)).unzip();
+        let values: Values = &[(&namespaces, Type::TEXT_ARRAY), (&numbers, Type::INT8_ARRAY)];
+        match self.is(&sql::has_rows(&self.database.table), values).await {
+            Err(error) if !error.is::<Outage>() => Ok(false),
+            has_rows => has_rows,
+        }
+    }
+
+    /// Whether a row clashes with another in `ns` and `seq`, and not in an index of the user's own.
+    async fn is_of_the_key(&self, error: &DbError) -> Result<bool> {
+        let (table, schema, index) = (&self.database.table, error.schema(), error.constraint());
+        self.is(IS_KEY, &[(table, Type::TEXT), (&schema, Type::TEXT), (&index, Type::TEXT)]).await
+    }
+
+    /// Whether the table would take the payload of `other` in the place of `entry`. Nothing is booked.
+    pub async fn would_take(&mut self, entry: &Entry, other: &Entry) -> Result<bool> {
+        let is_text = self.as_text(other.write.payload().map(|bytes| &bytes[..])).await?.is_some();
+        let trial = sql::trial(&self.database.table, entry, other, is_text);
+        let tried = async {
+            match self.client.batch_execute(&trial).await {
+                Err(error) if Fault::of(&error) != Fault::Outage => Ok(false),
+                tried => tried.map(|()| true),
+            }
+        };
+        self.database.answer(tried).await
     }
 
     /// A payload, if the database can hold it as text. None can hold a zero byte.
@@ -427,11 +366,6 @@ impl Session<'_> {
         }
         Ok(text)
     }
-}
-
-/// Whether a row clashes with another in `ns` and `seq`, and not in an index of the user's own.
-fn is_of_the_key(error: &DbError) -> bool {
-    error.detail().is_none_or(|detail| detail.contains("(ns, seq)="))
 }
 
 fn columns(claim: Claim) -> (Vec<i16>, i64) {

@@ -1,6 +1,6 @@
 //! Posts each batch to a URL, until it answers with 2xx.
 
-use super::Rejection;
+use super::blame::Rejection;
 use crate::exit::Exit;
 use crate::outage::{Outage, Patience};
 use anyhow::{Result, anyhow, bail, ensure};
@@ -12,12 +12,14 @@ use std::time::{Duration, SystemTime};
 const BODY_BYTES: usize = 1_000_000;
 
 /// The answers that blame what was sent, and not the address or the right to use it.
-const REJECTING: [u16; 5] = [400, 409, 413, 422, 500];
+const USUAL_REJECTIONS: [u16; 5] = [400, 409, 413, 422, 500];
 const USER_AGENT: &str = concat!("keelway/", env!("CARGO_PKG_VERSION"));
 
 pub struct Webhook {
     http: reqwest::Client,
     url: Url,
+    /// Whether the worker looks for the entry that is to blame.
+    sieves: bool,
     /// Most servers answer so when an entry makes their handler fail.
     rejects_with_500: bool,
     /// It halves whenever the webhook finds a body too large.
@@ -25,7 +27,7 @@ pub struct Webhook {
 }
 
 impl Webhook {
-    pub fn new(url: &str, timeout: Duration, rejects_with_500: bool) -> Result<Self> {
+    pub fn new(url: &str, timeout: Duration, sieves: bool, rejects_with_500: bool) -> Result<Self> {
         let url = (Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"))).ok_or_else(
             || Exit::Usage.because("--to takes a number, or an http://, https:// or postgres:// URL"),
         )?;
@@ -35,7 +37,7 @@ impl Webhook {
             .timeout(timeout)
             .redirect(redirect::Policy::none())
             .build()?;
-        Ok(Self { http, url, rejects_with_500, body_bytes: BODY_BYTES })
+        Ok(Self { http, url, sieves, rejects_with_500, body_bytes: BODY_BYTES })
     }
 
     /// Posts all the lines in order, or as many as it gets through while the batch `is_owed`.
@@ -58,13 +60,24 @@ impl Webhook {
                 } else if status == StatusCode::PAYLOAD_TOO_LARGE && end(sent, 0) < sent + body.len() {
                     self.body_bytes = body.len() / 2;
                 } else {
-                    ensure!(!REJECTING.contains(&status.as_u16()), Rejection(answered(status)));
-                    bail!(answered(status));
+                    bail!(self.rejection(fence, status).await?);
                 }
             }
             Ok(())
         };
         patience.outlast(step).await
+    }
+
+    /// Any answer can be an entry's fault, as when a firewall dislikes a payload. But it fails if the webhook gives the
+    /// same one to an empty body.
+    async fn rejection(&self, fence: Option<u64>, status: StatusCode) -> Result<Rejection> {
+        if USUAL_REJECTIONS.contains(&status.as_u16()) {
+            return Ok(Rejection::sure(answered(status)));
+        }
+        ensure!(self.sieves, answered(status));
+        let bare = self.send(fence, Bytes::new()).await?;
+        ensure!(bare != status, answered(status));
+        Ok(Rejection { said: answered(status), is_sure: bare.is_success() })
     }
 
     /// The answer to one body, unless that is an outage.

@@ -1,0 +1,57 @@
+"""Dead letters do not spin a worker, stop good entries or breed."""
+
+import json
+
+import pytest
+
+from gateways import Liar
+from rig import Connect, Json, Network
+from test_apps import create_lots
+from test_liars import DECLINED, QUERY, UNAVAILABLE
+from test_trouble import fill, letters, places, work
+
+
+@pytest.mark.parametrize("own", [{}, {"places": []}], ids=["in the group", "own places"])
+def test_a_worker_gets_past_a_letters_notice_that_it_keeps_rejecting(
+    network: Network, connect: Connect, own: Json
+) -> None:
+    client = connect()
+    [lot], house, dead = create_lots(network, 1), client.create("house"), client.create("dead")
+    # The word matches both that payload and the kind of its notice.
+    fill(client, lot, [b"dead", b"bid"])
+    taken = work(client, house, reject="dead", dead_letter=dead, **own)
+    assert (taken["entries"], taken["notices"], taken["held"]) == (places(**{lot: [1, 3]}), [], [])
+    assert [letter["seq"] for letter in letters(network, dead)] == [2]
+
+
+def test_a_worker_starts_while_its_dead_letter_namespace_is_down(network: Network, connect: Connect) -> None:
+    direct = connect()
+    [lot], house, dead = create_lots(network, 1), direct.create("house"), direct.create("dead")
+
+    def answer(message: bytes) -> bytes | None:
+        is_of_it = message.startswith(QUERY) and message[9:41].hex() == dead
+        return DECLINED + message[1:9] + UNAVAILABLE if is_of_it else None
+
+    client = connect([Liar(network.urls[0], answer=answer).url], stay=True)
+    assert work(client, house, dead_letter=dead)["entries"] == [f"{lot}:1"]
+
+
+def test_groups_that_read_each_others_letters_quote_them_once(network: Network, connect: Connect) -> None:
+    client = connect()
+    [lot, quoting], house, dead = create_lots(network, 1, 2), client.create("house"), client.create("dead")
+    fill(client, lot, [b"{ bad"])
+    work(client, house, reject="{", dead_letter=dead)
+    # This group reads those letters, and writes its own into the app.
+    other = "pipe", dead, "--group", "other", "--dead-letter", quoting, "--exec", '! grep -q \'"data":"{\''
+    network.cli(*other)
+    [quote] = letters(network, quoting)
+    assert json.loads(quote["data"]) == letters(network, dead)[0]
+    taken = work(client, house, reject="{", dead_letter=dead)
+    assert ([(one["ns"], one["seq"]) for one in taken["notices"]], taken["held"]) == ([(quoting, 2)], [])
+    assert len(letters(network, dead)) == 1
+
+    # A bidder's copy of such a payload gets its letter, which the other group then does not quote.
+    fill(client, lot, network.payloads(quoting))
+    work(client, house, reject="{", dead_letter=dead)
+    network.cli(*other)
+    assert ([one["ns"] for one in letters(network, dead)], letters(network, quoting)) == ([lot, lot], [quote])
