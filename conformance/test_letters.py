@@ -18,8 +18,8 @@ def test_a_worker_gets_past_a_letters_notice_that_it_keeps_rejecting(
     client = connect()
     [lot], house, dead = create_lots(network, 1), client.create("house"), client.create("dead")
     # The word matches both that payload and the kind of its notice.
-    fill(client, lot, [b"dead", b"bid"])
-    taken = work(client, house, reject="dead", dead_letter=dead, **own)
+    fill(client, lot, [b"dead_letter", b"bid"])
+    taken = work(client, house, reject="dead_letter", dead_letter=dead, **own)
     assert (taken["entries"], taken["notices"], taken["held"]) == (places(**{lot: [1, 3]}), [], [])
     assert [letter["seq"] for letter in letters(network, dead)] == [2]
 
