@@ -1,0 +1,43 @@
+# Whose fault a sink's failure is
+
+## The problem
+
+A failure of a sink is an outage, a bad entry, or a fault of the set-up. An outage must be waited out, a bad entry must get its letter, and a fault of the set-up must make none.
+Release 0.6.0 listed the errors of bad entries, and ended the worker at any other. A bidder could then end every worker with a payload whose error [the list lacked](bugs/one-order-ends-every-postgres-worker.md).
+
+Turning the list round is not enough. A missing right would then make a letter of every good order. And a code does not say whose fault it is:
+
+| Error | From a bad order | From the set-up |
+|---|---|---|
+| 42501, no right | A row policy, or a trigger's own code | A revoked grant |
+| 42P01, no table | A trigger that takes the table's name from the payload | A migration |
+| 57014, a time-out | A payload that takes long | A large batch, or a locked table |
+| HTTP 403 | A firewall that dislikes the payload | An expired secret |
+
+## The options
+
+| Option | Trouble | Verdict |
+|---|---|---|
+| Sort by the code alone | Either column above goes wrong | No |
+| End the worker after many rejections in a row | A bidder can end it, by writing junk to that many lots | No |
+| Send the same request with no entries | It misses what fails only for a row, such as a trigger's missing right | Used first |
+| Blame an entry only once the sink has taken other data | A lone bad entry in a quiet app is never passed | Used only for unclear errors |
+| Try its neighbours' payloads in its place, and roll back | Only PostgreSQL can. It uses up numbers of sequences | Used to get that proof at once |
+
+## The rule
+
+1. A short list names the outages (`postgres/errors.rs`, `Webhook::send`, exit 75). One loop outlasts them (`outage.rs`).
+2. Any other failure halves the batch.
+3. If one entry fails by itself, and no entries at all fail in the same way, the worker ends and names the error.
+4. If the error is of a kind that the set-up usually causes, the entry holds up its namespace. It is blamed when it fails again after the sink has taken other data (`blame.rs`).
+5. Otherwise it is blamed, and gets its letter after its tries.
+
+The list in step 4 may be incomplete, or too long, without ending a worker. An error that it lacks makes letters, in which nothing is lost, and one too many delays a letter until another order comes.
+
+The first form of step 4 took any success since the entry's first failure as proof. A right that is revoked twice would then have made letters of the orders that were still pausing from the first time. Now each entry that fails for the first time voids the proof.
+
+## Limits
+
+- A set-up that makes every order look bad, such as a new check that none meets, still fills the dead-letter log. So does one that fails only some kinds of good order while others pass.
+- A command says which it is by its exit code, so it is sent no empty batch.
+- An entry that always ends its connection, or that a webhook never answers, looks like an outage.
