@@ -58,7 +58,7 @@ pub fn signer() -> Option<Signer> {
 }
 
 #[cfg(feature = "sim")]
-pub use sim::{keeping_facts, take_marks, with_signer, without_rule};
+pub use sim::{fails_without, keeping_facts, take_marks, with_signer, without_rule};
 
 #[cfg(feature = "sim")]
 mod sim {
@@ -96,6 +96,14 @@ mod sim {
         REMOVED.with_borrow_mut(|removed| removed.push(name));
         let _undo = Undo(|| _ = REMOVED.with_borrow_mut(Vec::pop));
         test()
+    }
+
+    /// Runs `test`, which must then panic with the rule removed.
+    #[track_caller]
+    pub fn fails_without(name: &'static str, test: impl Fn()) {
+        test();
+        let without = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| without_rule(name, &test)));
+        assert!(without.is_err(), "it passes without {name}");
     }
 
     /// Runs even if the test panics.

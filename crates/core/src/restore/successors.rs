@@ -136,3 +136,18 @@ pub(super) fn ask_for_head(session: Session, ns: NsId) -> Input {
     let tag = u64::from_le_bytes(std::array::from_fn(|at| ns.0[31 - at]));
     Input::Request(session, Request::Query { tag, ns, token: None, query: Query::TIME })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leaving_a_parent_spares_only_the_children_that_await_their_proof() {
+        keelway_marks::fails_without("core.parents_spare_unproved_children", || {
+            let [parent, child, other] = [Prefix::nth(0, 1), Prefix::nth(1, 2), Prefix::nth(2, 2)];
+            let left = [child, other].map(|one| (one, Left { listed: BTreeSet::new(), rest: None }));
+            let successors = Successors { left: left.into(), ..Successors::default() };
+            assert_eq!(Vec::from_iter(successors.under(parent)), [child]);
+        });
+    }
+}

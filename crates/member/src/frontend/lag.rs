@@ -120,12 +120,14 @@ mod tests {
 
     #[test]
     fn a_member_lags_for_as_long_as_it_is_far_behind_and_no_longer() {
-        let (mut lag, ms) = (Lag::default(), Duration::from_millis);
-        let mut is_overdue = |signed: Index, behind: Index| {
-            lag.measure(signed.saturating_sub(behind), signed, false, ms(100), ms(10 * signed));
-            lag.is_overdue(ms(10 * signed))
-        };
-        assert!((1..1000).all(|signed| is_overdue(signed, 200) == (signed > 10)));
-        assert!((1000..2000).all(|signed| !is_overdue(signed, 5)));
+        keelway_marks::fails_without("core.lags_last_until_caught_up", || {
+            let (mut lag, ms) = (Lag::default(), Duration::from_millis);
+            let mut is_overdue = |signed: Index, behind: Index| {
+                lag.measure(signed.saturating_sub(behind), signed, false, ms(100), ms(10 * signed));
+                lag.is_overdue(ms(10 * signed))
+            };
+            assert!((1..1000).all(|signed| is_overdue(signed, 200) == (signed > 10)));
+            assert!((1000..2000).all(|signed| !is_overdue(signed, 5)));
+        });
     }
 }

@@ -86,4 +86,19 @@ mod tests {
         });
         assert_eq!(queues, [ms(0), ms(0), ms(770)]);
     }
+
+    #[test]
+    fn an_echo_that_never_comes_back_shows_a_queue() {
+        keelway_marks::fails_without("core.overdue_echoes_count", || {
+            let (mut links, ms) = (Links::default(), Duration::from_millis);
+            let follower = Member { node: Default::default(), disk: Default::default(), number: 1 };
+            (0..3).for_each(|_| links.echoed(follower, ms(10)));
+            links.sent_echo(follower, ms(100));
+            let queues = [200, 700].map(|now| {
+                links.review(3, ms(10), ms(now));
+                links.queue
+            });
+            assert_eq!(queues, [ms(0), ms(590)]);
+        });
+    }
 }

@@ -204,4 +204,18 @@ mod tests {
         assert_eq!([10, 11, 12, 14].map(|at| peak.get(s(at)).as_millis()), [2000, 1500, 1000, 500]);
         assert_eq!(peak.get(s(1_000_000)), Duration::ZERO);
     }
+
+    #[test]
+    fn a_leader_watches_for_more_stalls_only_after_one() {
+        keelway_marks::fails_without("core.stalled_leaders_watch_for_more", || {
+            let mut strain = Strain::default();
+            let watches = [Duration::ZERO, 2 * LONG_DELAY].map(|now| {
+                strain.wakes(now);
+                strain.watch_after_a_stall(now);
+                strain.sleeps(now, Some(now));
+                strain.deadline(now).is_some()
+            });
+            assert_eq!(watches, [false, true]);
+        });
+    }
 }

@@ -81,18 +81,21 @@ mod tests {
 
     #[test]
     fn no_floor_waits_for_a_namespace_that_is_forgotten() {
-        let disk = store::memory::Memory::new().disk();
-        store::init(&disk, Default::default()).unwrap();
-        let opened = store::open(&disk, [0; 16]).unwrap();
-        let mut storage = Storage::new(opened.journal, opened.epoch, Default::default(), Default::default());
-        let (mut upkeep, [gone, kept]) = (Upkeep::default(), [1, 2].map(|byte| NsId([byte; 32])));
-        for ns in [gone, kept] {
-            upkeep.retention.raise(ns, 1, &mut storage);
-            upkeep.floors_checked(vec![(ns, 5, 5)], &mut storage);
-            upkeep.take_floor((ns, 9, Time(1)), &mut storage);
-        }
-        upkeep.forgot(vec![gone], &mut storage);
-        assert_eq!(upkeep.floors_to_check(u64::MAX), Some(vec![(kept, 9, Time(1))]));
-        assert_eq!(storage.removals(), [store::Removal::Trim { ns: kept, floor: 5 }]);
+        keelway_marks::fails_without("core.trims_go_with_their_namespace", || {
+            let disk = store::memory::Memory::new().disk();
+            store::init(&disk, Default::default()).unwrap();
+            let opened = store::open(&disk, [0; 16]).unwrap();
+            let mut storage =
+                Storage::new(opened.journal, opened.epoch, Default::default(), Default::default());
+            let (mut upkeep, [gone, kept]) = (Upkeep::default(), [1, 2].map(|byte| NsId([byte; 32])));
+            for ns in [gone, kept] {
+                upkeep.retention.raise(ns, 1, &mut storage);
+                upkeep.floors_checked(vec![(ns, 5, 5)], &mut storage);
+                upkeep.take_floor((ns, 9, Time(1)), &mut storage);
+            }
+            upkeep.forgot(vec![gone], &mut storage);
+            assert_eq!(upkeep.floors_to_check(u64::MAX), Some(vec![(kept, 9, Time(1))]));
+            assert_eq!(storage.removals(), [store::Removal::Trim { ns: kept, floor: 5 }]);
+        });
     }
 }

@@ -240,3 +240,24 @@ impl Retentions {
         (!self.enforced.is_empty() && !self.is_looking).then_some(due)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_passes_a_namespace_by_until_it_has_something_to_drop() {
+        keelway_marks::fails_without("core.retentions_rest", || {
+            let (mut all, ns, every) = (Retentions::default(), NsId([1; 32]), Duration::from_secs(1));
+            let retention = Retention { max_age_ms: Some(1), max_bytes: None };
+            all.restore(Row::Retained(ns), &keelway_format::encode(&retention)).unwrap();
+            all.rest(ns, Time(2), 0);
+            let looks = [1, 2].map(|round| {
+                let due = all.take_due(every * 2 * round, every, |_| Some(Time(round.into())));
+                all.looked(Duration::ZERO);
+                due.unwrap().len()
+            });
+            assert_eq!(looks, [0, 1]);
+        });
+    }
+}

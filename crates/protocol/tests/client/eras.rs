@@ -206,23 +206,27 @@ fn a_client_that_knows_a_lost_move_follows_the_new_members() {
 
 #[test]
 fn a_replaced_majority_that_runs_on_is_refused() {
-    let (mut world, backup) = backed_up(&["bad"]);
-    let write = world.signed(Action::data("bid"));
-    let mut replaced = backup.clone();
-    recover(&mut world, &backup, 1);
-    assert!(world.ask(Question::Head).is_ok());
-    world.intercept = Box::new(move |request| match request {
-        Request::Write { tag, write } => Some(replaced.judge(vec![(*tag, write.clone())]).0),
-        Request::Query { tag, ns, token, query } => Some(vec![replaced.answer(*tag, *ns, *token, *query)]),
-        _ => None,
+    keelway_marks::fails_without("replaced-committees-are-refused", || {
+        let (mut world, backup) = backed_up(&["bad"]);
+        let write = world.signed(Action::data("bid"));
+        let mut replaced = backup.clone();
+        recover(&mut world, &backup, 1);
+        assert!(world.ask(Question::Head).is_ok());
+        world.intercept = Box::new(move |request| match request {
+            Request::Write { tag, write } => Some(replaced.judge(vec![(*tag, write.clone())]).0),
+            Request::Query { tag, ns, token, query } => {
+                Some(vec![replaced.answer(*tag, *ns, *token, *query)])
+            }
+            _ => None,
+        });
+        let id = world.command(Command::Submit { write, timeout: TIMEOUT });
+        world.run();
+        assert!(matches!(world.written(id).outcome, Outcome::Unknown(_)) && has_left_the_replaced(&world));
+        let reloaded = Trust::new(world.trust.network());
+        reloaded.load(&world.trust.to_bytes().unwrap()).unwrap();
+        let old = backup.page(world.ns, 1, 0).head.certificate.clone();
+        assert!(matches!(reloaded.verify(&old), Err(ProofError::Replaced { era: 1, .. })));
     });
-    let id = world.command(Command::Submit { write, timeout: TIMEOUT });
-    world.run();
-    assert!(matches!(world.written(id).outcome, Outcome::Unknown(_)) && has_left_the_replaced(&world));
-    let reloaded = Trust::new(world.trust.network());
-    reloaded.load(&world.trust.to_bytes().unwrap()).unwrap();
-    let old = backup.page(world.ns, 1, 0).head.certificate.clone();
-    assert!(matches!(reloaded.verify(&old), Err(ProofError::Replaced { era: 1, .. })));
 }
 
 #[test]
@@ -653,19 +657,23 @@ fn show_stewards(world: &mut World, keys: &[u8], decrees: Vec<Hash>) {
 
 #[test]
 fn a_former_stewards_decree_counts_only_if_it_was_listed() {
-    for (keys, is_listed, counts) in [(&[7][..], false, false), (&[7], true, true), (&[0, 7], false, true)] {
-        let (mut world, backup) = backed_up(&["one"]);
-        let id = world.read(world.all().follow());
-        world.others_write(3);
-        assert!(world.requests.contains(&Request::STEWARDS));
-        let name = backup.clone().recovered(1).decrees[&1].name();
-        show_stewards(&mut world, keys, Vec::from_iter(is_listed.then_some(name)));
-        // A node that lists it only later may be the former steward's.
-        show_stewards(&mut world, keys, vec![name]);
-        recover(&mut world, &backup, 1);
-        world.run();
-        assert_eq!((world.ended(id).is_some(), lies(&world)), (counts, 0));
-    }
+    keelway_marks::fails_without("clients-remember-stewards", || {
+        for (keys, is_listed, counts) in
+            [(&[7][..], false, false), (&[7], true, true), (&[0, 7], false, true)]
+        {
+            let (mut world, backup) = backed_up(&["one"]);
+            let id = world.read(world.all().follow());
+            world.others_write(3);
+            assert!(world.requests.contains(&Request::STEWARDS));
+            let name = backup.clone().recovered(1).decrees[&1].name();
+            show_stewards(&mut world, keys, Vec::from_iter(is_listed.then_some(name)));
+            // A node that lists it only later may be the former steward's.
+            show_stewards(&mut world, keys, vec![name]);
+            recover(&mut world, &backup, 1);
+            world.run();
+            assert_eq!((world.ended(id).is_some(), lies(&world)), (counts, 0));
+        }
+    });
 }
 
 #[test]

@@ -390,3 +390,12 @@ fn an_idle_former_leader_comes_to_follow_a_newcomer_that_it_never_heard_of() {
     assert!(world.raft(A).is_leader());
     assert_eq!(world.heal(), Ok(()));
 }
+
+#[test]
+fn a_deposed_leaders_longer_tail_does_not_reach_what_was_committed() {
+    keelway_marks::fails_without("raft.stale_tails_reach_nothing", || {
+        let proven = keelway_raft::Proven { generation: 0, term: 3, index: 5 };
+        let reached = [(2, 9), (3, 4), (3, 5), (4, 5)].map(|(term, index)| proven.is_reached(0, term, index));
+        assert_eq!(reached, [false, false, true, true]);
+    });
+}

@@ -158,8 +158,7 @@ fn followers_that_cannot_hear_each_other_answer_from_the_leaders_certificate() {
 
 #[test]
 fn trap_13_a_follower_of_a_deposed_leader_gives_no_head() {
-    // The client is a second guard: it sees that the answer has no majority behind it.
-    needs("core.reads_need_majority", "lacks a majority", || {
+    let script = || {
         let mut stage = Stage::with(Plan::calm(6, &[&[A, B, C, D, E]]).near(B, [F]))?;
         stage.isolate(&[A, B, F]);
         stage.bid(C, "unknown to A and B")?;
@@ -167,7 +166,10 @@ fn trap_13_a_follower_of_a_deposed_leader_gives_no_head() {
         let (user, app) = (stage.via(F), stage.app.clone());
         expect(stage.ask(user, &app, Question::Head, ms(10_000))?.is_err(), "B gives no answer")?;
         stage.end()
-    });
+    };
+    // The client is a second guard: it sees that the answer has no majority behind it.
+    needs("core.reads_need_majority", "lacks a majority", script);
+    needs("core.rewind_on_cut", "rejects an honest batch", script);
 }
 
 #[test]

@@ -212,8 +212,7 @@ fn a_member_that_has_seen_a_trims_effect_helps_a_new_leader_to_commit_the_trim()
         stage.bid(B, "on B and C")?;
         stage.end()
     };
-    holds(|| script(false));
-    holds(|| script(true));
+    needs("core.load_after_index", "rejects an honest batch", || script(false).and_then(|()| script(true)));
 }
 
 #[test]

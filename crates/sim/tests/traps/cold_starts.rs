@@ -553,7 +553,7 @@ fn a_power_cut_just_after_a_listing_needs_only_that_node() {
 
 #[test]
 fn a_power_cut_as_the_roster_is_carved_out_leaves_its_parent_a_roll_call() {
-    needs("core.parents_of_the_roster_call_the_roll", STUCK, || {
+    let script = || {
         let mut stage = Stage::new()?;
         stage.open_roster(A)?;
         let own = Prefix::whole(stage.network());
@@ -565,7 +565,9 @@ fn a_power_cut_as_the_roster_is_carved_out_leaves_its_parent_a_roll_call() {
         FORMER.into_iter().for_each(|node| stage.start(node));
         stage.bid(A, "after the cut")?;
         stage.end()
-    });
+    };
+    needs("core.parents_of_the_roster_call_the_roll", STUCK, script);
+    needs("core.child_commits_first", "no progress", script);
 }
 
 // Rule 5.

@@ -171,7 +171,7 @@ fn a_false_claim_takes_little_from_the_others() {
 
 #[test]
 fn a_far_gateway_alone_fills_its_committee() {
-    holds(|| {
+    needs("core.pools_know_the_gateways_trips", "the committee stays full", || {
         let mut overload = Overload::new(1)?;
         overload.add(D, 2 * CAPACITY);
         [A, B, C].into_iter().for_each(|member| overload.stage.slow_down(D, member, ms(150)));

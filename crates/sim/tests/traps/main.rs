@@ -69,6 +69,7 @@ mod returns;
 mod revivals;
 mod rolls;
 mod rooms;
+mod rules;
 mod salvage;
 mod seizures;
 mod senders;

@@ -352,7 +352,9 @@ fn readers_give_way_to_replication_on_a_full_link() {
 
 #[test]
 fn readers_that_can_reach_no_follower_give_way_too() {
-    holds(|| readers_on_a_thin_link(false));
+    needs("core.writers_backlog_is_no_excuse", "each bid is saved within a second", || {
+        readers_on_a_thin_link(false)
+    });
 }
 
 /// A and D sit in the first site, B and E in the second, and C in the third. Every other node has a reader.

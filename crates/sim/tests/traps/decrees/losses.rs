@@ -243,7 +243,7 @@ fn a_repeat_goes_on_though_the_members_are_silent_when_it_begins() {
 
 #[test]
 fn an_old_backup_brings_back_no_entry_that_has_aged_out() {
-    holds(|| {
+    needs("recover.expired_entries_are_not_seeded", "the floor stands", || {
         let mut stage = staged(two_committees(7), right())?;
         let retention = |ms| Change::SetRetention(Retention { max_age_ms: Some(ms), max_bytes: None });
         stage.change(retention(5_000))?;
