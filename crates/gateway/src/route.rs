@@ -338,6 +338,21 @@ impl Route {
         }
     }
 
+    /// Goes on looking for a member while the leader's receipts keep the route from stalling, since queries wait for one.
+    pub fn keep_seeking(&mut self, out: &mut Outbox, cx: Context<'_>) {
+        let is_due = self.sought_at + STALL <= self.heard_at;
+        if self.member.or(self.offer.map(|(node, _)| node)).is_none()
+            && is_due
+            && rule("gateway.receipts_end_no_search")
+        {
+            if self.is_in_crowd() {
+                self.seek_in_crowd(None, out, cx)
+            } else {
+                self.seek_everyone(out, cx)
+            };
+        }
+    }
+
     fn name_debtors(&mut self, out: &mut Outbox) {
         for (node, _) in self.targets.iter().filter(|(node, _)| *node != out.me) {
             out.outputs.push(Output::Asked(*node, self.committee));

@@ -173,6 +173,7 @@ impl Routes {
         for committee in &self.active {
             let route = self.all.get_mut(committee).expect("routes stay");
             route.remind(out);
+            route.keep_seeking(out, cx);
             let has_turn = route.pace.is_some() || quiet.iter().any(|(_, one)| one == committee);
             let is_stalled = route.is_stalled(self.patience, cx.now);
             if is_stalled {

@@ -411,3 +411,33 @@ fn a_member_that_is_late_for_a_moment_loses_only_some_of_its_gateways() {
         stage.end()
     });
 }
+
+#[test]
+fn writes_that_go_to_the_leader_do_not_keep_a_gateways_readers_waiting() {
+    const LIVE: &str = "the reader goes on while the writes do";
+    let faults: [fn(&mut Stage); 2] = [
+        |stage| [B, C].into_iter().for_each(|node| stage.kill(node)),
+        |stage| {
+            stage.isolate(&[C]);
+            stage.kill(B)
+        },
+    ];
+    let script = |crowd_nodes: usize, fault: fn(&mut Stage)| {
+        let mut plan = Plan::calm(7, &[&[A, B, C, D, E]]).near(B, [C, F]);
+        plan.tuning.crowd_nodes = crowd_nodes;
+        let (mut stage, readers) = audience(plan, [F])?;
+        let user = stage.via(F);
+        for step in 0..120 {
+            (step == 60).then(|| fault(&mut stage));
+            send_bid(&mut stage, user, "a price");
+            stage.run_for(ms(100))?;
+        }
+        expect(is_live(&mut stage, &readers)?, LIVE)?;
+        stage.end()
+    };
+    needs("gateway.receipts_end_no_search", LIVE, || {
+        [usize::MAX, 1]
+            .into_iter()
+            .try_for_each(|crowd| faults.into_iter().try_for_each(|fault| script(crowd, fault)))
+    });
+}
