@@ -188,11 +188,14 @@ fn a_crowd_whose_answers_have_been_slow_is_not_turned_away_by_one_that_is_slower
         let draft = Draft::data(opening.stage.app.ns, &opening.stage.app.owner, "slow");
         opening.stage.run_for(ms(500))?;
         keelway_marks::take_marks();
-        for flush_ms in [500, 700, 3_500] {
-            SEATS.for_each(|member| opening.stage.hosts[member].flush = ms(flush_ms));
+        // A slow disk's flushes vary so much that an answer could outlast any patience.
+        for held_ms in [500, 700, 3_500] {
+            SEATS.for_each(|member| opening.stage.hold(member, keelway_core::Lane::Journal));
             let sent = Vec::from_iter(
                 (0..40).map(|_| opening.stage.send(opening.users[0], draft.clone(), ms(30_000))),
             );
+            opening.stage.run_for(ms(held_ms))?;
+            SEATS.for_each(|member| opening.stage.release(member));
             outcomes(&mut opening.stage, sent)?;
         }
         expect(!keelway_marks::take_marks().contains("gateway.committee_given_up"), "no bid is sent twice")
