@@ -1,4 +1,4 @@
-"""Dead letters do not spin a worker, stop good entries or breed."""
+"""Dead letters do not spin a worker, stop good entries or breed, and an entry that kills workers gets one."""
 
 import json
 
@@ -8,7 +8,7 @@ from gateways import Liar
 from rig import Connect, Json, Network
 from test_apps import create_lots
 from test_liars import DECLINED, QUERY, UNAVAILABLE
-from test_trouble import fill, letters, places, work
+from test_trouble import fill, letters, places, take, work
 
 
 @pytest.mark.parametrize("own", [{}, {"places": []}], ids=["in the group", "own places"])
@@ -55,3 +55,25 @@ def test_groups_that_read_each_others_letters_quote_them_once(network: Network, 
     work(client, house, reject="{", dead_letter=dead)
     network.cli(*other)
     assert ([one["ns"] for one in letters(network, dead)], letters(network, quoting)) == ([lot, lot], [quote])
+
+
+def test_an_entry_that_kills_each_worker_becomes_a_letter(network: Network, connect: Connect) -> None:
+    writer = connect()
+    [lot, other], house, dead = create_lots(network, 1, 2), writer.create("house"), writer.create("dead")
+    fill(writer, lot, [b"bid"] * 600)
+    fill(writer, other, [b"bid"] * 600)
+    killer, handled, deaths = f"{lot}:400", set(), 0
+    while True:
+        worker = connect()
+        worker.call("join", house, group="g", lease_ms=2000, dead_letter=dead)
+        while (taken := take(worker, 1))["entries"] + taken["notices"] and killer not in taken["entries"]:
+            handled.update(taken["entries"])
+        if killer not in taken["entries"]:
+            break
+        worker.stop()
+        deaths += 1
+        assert deaths < 20
+    assert handled == set(places(**{lot: range(1, 602), other: range(1, 602)})) - {killer}
+    [letter] = letters(network, dead)
+    assert (letter["ns"], letter["seq"], "workers died" in letter["error"]) == (lot, 400, True)
+    assert deaths >= 4

@@ -198,6 +198,11 @@ impl Ledger {
         living.map(|(worker, member)| (worker.clone(), member.claim())).collect()
     }
 
+    /// The workers whose leases an entry of this time ends.
+    pub fn lapsed_by(&self, time: Time) -> impl Iterator<Item = &String> {
+        self.workers.iter().filter(move |(_, member)| member.until <= time.0).map(|(worker, _)| worker)
+    }
+
     /// When the first of the other workers' leases ends.
     pub fn first_end_beside(&self, worker: &str) -> Option<Time> {
         self.workers.iter().filter(|(other, _)| *other != worker).map(|(_, member)| Time(member.until)).min()

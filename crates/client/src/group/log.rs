@@ -1,6 +1,6 @@
 //! Reading a group's namespace into a ledger.
 
-use super::{GroupError, ledger::Ledger, record::Record};
+use super::{GroupError, deaths::Deaths, ledger::Ledger, record::Record};
 use crate::{client::Client, reader::Reader};
 use keelway_format::{Change, Entry, NsId, Time};
 use keelway_protocol::{Batch, Read, ReadError, Start, resumption};
@@ -19,6 +19,7 @@ pub(super) struct Log {
     pub time: Time,
     /// The error for which the group last gave something up in each namespace.
     pub causes: HashMap<NsId, String>,
+    pub deaths: Deaths,
     reader: Reader,
     bytes_since_snapshot: usize,
 }
@@ -54,6 +55,7 @@ impl Log {
             ledger: Ledger::default(),
             time: reader.head().item.time,
             causes: HashMap::new(),
+            deaths: Deaths::default(),
             reader,
             bytes_since_snapshot: 0,
         };
@@ -101,7 +103,9 @@ impl Log {
                         + entry.write.payload().map_or(0, |bytes| bytes.len())
                 }
             };
+            self.deaths.see(&self.ledger, entry, record.as_ref());
             if let Some((era, _)) = resumption(entry) {
+                self.deaths = Deaths::default();
                 self.ledger.resume(entry.seq, era);
             }
             self.time = self.time.max(entry.time);

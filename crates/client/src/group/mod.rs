@@ -3,6 +3,7 @@
 //! A group is an ordinary namespace, so nodes know nothing of it. Workers write claims and places there, and each
 //! works out from that log alone who holds what. A claim's number is its fence: every later claim has a higher one.
 
+mod deaths;
 mod ledger;
 mod log;
 mod memos;
@@ -333,6 +334,11 @@ impl Worker {
     /// As [`Worker::reject`], where the fault may be the sink's own. This try makes nothing a dead letter.
     pub fn suspect(&mut self, error: impl ToString) {
         self.turn_down(&error.to_string(), false);
+    }
+
+    /// Says that the last batch only waits for its sink, so that it is not blamed should the worker be killed.
+    pub fn spare(&self) {
+        drop(self.asks.send(Ask::Spare));
     }
 
     fn turn_down(&mut self, error: &str, is_sure: bool) {

@@ -3,6 +3,7 @@
 //! It writes one record at a time and reads it back before it goes on, so the ledger alone says what it holds.
 //! It changes its claim only between batches, so workers that stay alive never get the same entry.
 
+use super::deaths::{self, Care, Trying};
 use super::{Claim, Group, GroupError, Shares, Tries};
 use super::{ledger::PLACES_PER_RECORD, log::Log, memos, record::Record, sieve::Sieve};
 use crate::app::{History, Rank};
@@ -28,6 +29,7 @@ pub(super) enum Ask {
     Commit,
     PutBack,
     Reject(Rejection),
+    Spare,
     /// It is answered once the earlier ones are carried out.
     Flush(oneshot::Sender<()>),
 }
@@ -62,6 +64,8 @@ pub(super) struct Seat {
     sieve: Sieve,
     /// Whether the caller has put a batch back. No start then moves past a trim, which may have taken that batch.
     has_put_back: bool,
+    /// Whether the log names the last batch as one that this worker is trying.
+    is_trying: bool,
     /// The places that are committed, and not in the log yet.
     unsaved: BTreeMap<NsId, Cursor>,
     /// Its first claim's entry.
@@ -100,6 +104,7 @@ impl Seat {
             in_hand: Vec::new(),
             sieve: Sieve::default(),
             has_put_back: false,
+            is_trying: false,
             unsaved: BTreeMap::new(),
             joined: None,
             claimed_at: 0,
@@ -122,7 +127,7 @@ impl Seat {
             match ask {
                 Ask::Next | Ask::Commit => self.take_back(),
                 Ask::PutBack | Ask::Reject(_) => self.in_hand.clear(),
-                Ask::Resume(_) | Ask::Flush(_) => {}
+                Ask::Resume(_) | Ask::Spare | Ask::Flush(_) => {}
             }
         }
         // A record whose fate is unknown must be the last.
@@ -170,24 +175,16 @@ impl Seat {
                     self.is_wanted = true;
                 }
                 Some(Ask::Commit) => self.commit().await?,
-                Some(Ask::PutBack) => self.put_back(),
+                Some(Ask::PutBack) => self.put_back().await,
                 Some(Ask::Reject(rejection)) => self.reject(rejection).await?,
+                Some(Ask::Spare) => self.spare().await,
                 Some(Ask::Flush(done)) => _ = done.send(()),
                 Some(Ask::Resume(own)) => self.resume(self.log.ledger.with_own(own, &self.reader.catalog)),
                 None => {}
             },
             () = tokio::time::sleep_until(self.renew_at), if stage.is_some() => {}
             batch = self.log.next_batch() => self.hear(batch).await?,
-            () = std::future::ready(()), if may_give && self.sieve.has_next() => {
-                let batch = self.sieve.next();
-                self.in_hand.clone_from(&batch.cursors);
-                // One with nothing to give only moves starts.
-                if batch.entries.is_empty() && batch.notices.is_empty() {
-                    self.commit().await?;
-                } else {
-                    self.give(Turn::Entries(AppBatch { claim: self.serving.map(|(claim, _)| claim), ..batch }));
-                }
-            }
+            () = std::future::ready(()), if may_give && self.sieve.has_next() => self.hand_out().await?,
             given = self.reader.next_pieces(), if may_give => match given.transpose() {
                 Err(ReadError::Trimmed { .. }) => self.pass_catalogs_trim().await?,
                 Err(error) => return Err(error.into()),
@@ -204,6 +201,44 @@ impl Seat {
             },
         }
         Ok(())
+    }
+
+    async fn hand_out(&mut self) -> Result<(), GroupError> {
+        let batch = self.sieve.next();
+        self.in_hand.clone_from(&batch.cursors);
+        // One with nothing to give only moves starts.
+        if batch.entries.is_empty() && batch.notices.is_empty() {
+            return self.commit().await;
+        }
+        let care = || self.log.deaths.care(&self.worker, self.sieve.in_hand(), self.log.time);
+        match self.group.dead_letter.map_or(Care::None, |_| care()) {
+            Care::None => self.is_trying = false,
+            Care::Announce(trying) => {
+                self.jot(&trying).await;
+                self.is_trying = true;
+            }
+            Care::Withhold => {
+                self.in_hand.clear();
+                let Some(piece) = self.sieve.reject() else { return Ok(()) };
+                let piece = Piece { tries: piece.tries.max(self.group.tries - 1), ..piece };
+                return self.hold(piece, Rejection { error: deaths::ERROR.into(), is_sure: true }).await;
+            }
+        }
+        self.give(Turn::Entries(AppBatch { claim: self.serving.map(|(claim, _)| claim), ..batch }));
+        Ok(())
+    }
+
+    /// Says that the worker has outlived its batch, which the group has not gone past.
+    async fn spare(&mut self) {
+        if std::mem::take(&mut self.is_trying) {
+            self.jot(&Trying::nothing(&self.worker)).await;
+        }
+    }
+
+    /// Writes a hint for the worker's successors, who can do without it.
+    async fn jot(&mut self, hint: &impl serde::Serialize) {
+        let hint = Action::data(serde_json::to_vec(hint).expect("a hint is JSON"));
+        let _ = self.client.send(Draft::shared(self.ns, self.group.key.clone(), hint)).await;
     }
 
     /// Goes on as a worker that starts after that trim does, once the group has the listings that came before it.
@@ -291,8 +326,9 @@ impl Seat {
     }
 
     /// Reads again from the places that are kept, here or by the caller.
-    fn put_back(&mut self) {
+    async fn put_back(&mut self) {
         if !std::mem::take(&mut self.in_hand).is_empty() {
+            self.spare().await;
             self.serving = self.serving.map(|(claim, _)| (claim, Stage::Claimed));
             self.has_put_back = true;
         }
@@ -307,14 +343,17 @@ impl Seat {
             return Ok(());
         }
         self.has_put_back = true;
+        self.spare().await;
         let Some(piece) = self.sieve.reject() else { return Ok(()) };
+        self.hold(piece, rejection).await
+    }
+
+    /// Has a namespace wait at what is to blame there. Its last try is noted first.
+    async fn hold(&mut self, piece: Piece, rejection: Rejection) -> Result<(), GroupError> {
         let is_last_try =
             rejection.is_sure && self.group.dead_letter.is_some() && piece.tries + 1 >= self.group.tries;
         if let Some(note) = memos::giving_up(&piece).filter(|_| is_last_try) {
-            let cause = memos::Cause { ns: piece.ns().to_string(), error: rejection.error.clone() };
-            let cause = Action::data(serde_json::to_vec(&cause).expect("a cause is JSON"));
-            // If this is not saved, a successor's letter only lacks the error.
-            let _ = self.client.send(Draft::shared(self.ns, self.group.key.clone(), cause)).await;
+            self.jot(&memos::Cause { ns: piece.ns().to_string(), error: rejection.error.clone() }).await;
             self.unsaved.insert(note.ns, note);
             self.save().await?;
             // Its claim has ended, and another worker may have given the entry to its sink.

@@ -41,6 +41,10 @@ impl Sieve {
         self.in_hand.iter().cloned().collect()
     }
 
+    pub fn in_hand(&self) -> &[Piece] {
+        &self.in_hand
+    }
+
     /// The last batch is dealt with.
     pub fn accept(&mut self) {
         self.in_hand.clear();

@@ -250,6 +250,13 @@ impl Feed {
         }
     }
 
+    /// Says that the last batch only waits for its sink, and has not ended the worker if that is killed.
+    pub fn spare(&self) {
+        if let Origin::Group(worker) = &self.origin {
+            worker.spare();
+        }
+    }
+
     pub fn skipped(&self) -> Seq {
         if let Origin::One(reader) = &self.origin { reader.skipped() } else { 0 }
     }

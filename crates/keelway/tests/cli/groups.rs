@@ -457,3 +457,17 @@ fn any_answer_rejects_an_entry_unless_an_empty_body_gets_it_too() {
     assert!(bodies.lock().unwrap().last().unwrap().contains("bid"));
     assert_eq!(shell.ok("keelway read dead --raw | jq -r .data"), "poison");
 }
+
+#[test]
+fn workers_that_are_killed_as_they_wait_for_their_sink_make_no_dead_letter() {
+    let shell = with_lots(1);
+    shell.ok("keelway ns create dead");
+    // It asks for another try five times, and then kills its worker.
+    let command = "echo >> runs; [ $(wc -l < runs) -lt 6 ] || kill -9 $PPID; exit 75";
+    let pipe = "keelway pipe lot1 --group g --lease 1s --dead-letter dead --exec";
+    for _ in 0..5 {
+        shell.exits(137, &format!("rm -f runs; {pipe} '{command}'; exit $?"));
+    }
+    assert_eq!(shell.json_lines(0, &format!("{pipe} cat"))[0]["seq"], 1);
+    assert_eq!(shell.ok("keelway read dead --raw"), "");
+}

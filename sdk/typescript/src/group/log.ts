@@ -8,6 +8,7 @@ import type { Entry } from "../format/page.js";
 import type { Signer } from "../format/write.js";
 import { ReadError, saved, type Written } from "../outcome.js";
 import { parseCursor, type Reader } from "../reader.js";
+import { Deaths, type Trying } from "./deaths.js";
 import { Ledger } from "./ledger.js";
 import { type Cause, causeIn } from "./memos.js";
 import { type GroupRecord, parseRecord } from "./record.js";
@@ -28,6 +29,7 @@ export class GroupLog {
   time = 0;
   /** The error for which the group last gave something up in each namespace. */
   readonly causes = new Map<string, string>();
+  deaths = new Deaths();
   private readonly prefix: string;
   private bytesSinceSnapshot = 0;
   private reader: Reader | undefined;
@@ -67,7 +69,7 @@ export class GroupLog {
   }
 
   /** A later run must not send it, since a dead worker's claim would hold its shares for a whole lease. */
-  write(record: GroupRecord | Cause, earlier?: Uint8Array): Promise<Written> {
+  write(record: GroupRecord | Cause | Trying, earlier?: Uint8Array): Promise<Written> {
     return this.client.writeFleeting(this.ns, JSON.stringify(record), this.key, earlier);
   }
 
@@ -136,6 +138,7 @@ export class GroupLog {
     heard?: () => void,
   ): Promise<boolean> {
     let early: Entry[] | undefined = trimmed > 0 ? [] : undefined;
+    this.deaths = new Deaths();
     if (!early) [this.ledger, this.bytesSinceSnapshot] = [new Ledger(), 0];
     for await (let entries of reader.batches()) {
       if (early) {
@@ -159,7 +162,9 @@ export class GroupLog {
     if (cause) this.causes.set(cause.ns, cause.error);
     this.bytesSinceSnapshot =
       record?.op === "snapshot" ? 0 : this.bytesSinceSnapshot + BYTES.entry + entry.data.length;
+    this.deaths.see(this.ledger, entry, record);
     if (entry.kind === "resume") {
+      this.deaths = new Deaths();
       const { action } = entry.write;
       if (action.kind === "change" && action.change.kind === "resume")
         this.ledger.resume(entry.seq, action.change.era);

@@ -34,11 +34,16 @@ type Note = [string, string];
 
 const note = (id: string, number: number, era?: number): Note => [id, printPlace(id, markAt(number, era))];
 
+/** Twice the number of one of a piece's entries, and one more for its notice. */
+export function numberOf({ entries, after }: Piece, at: 0 | -1): number {
+  const entry = entries.at(at);
+  return entry ? 2 * entry.seq : 2 * after.seq + 1;
+}
+
 /** The note which says that a piece's first write, or its notice, is given up. A loss in the catalog has none. */
 export function givingUp(piece: Piece): Note | undefined {
-  const { ns, entries, after } = piece;
-  const number = entries[0] ? 2 * entries[0].seq : 2 * after.seq + 1;
-  return isWork(piece) && !after.isMark ? note(givenUpId(ns), number, after.era) : undefined;
+  const { ns, after } = piece;
+  return isWork(piece) && !after.isMark ? note(givenUpId(ns), numberOf(piece, 0), after.era) : undefined;
 }
 
 export function hasGivenUp(ledger: Ledger, piece: Piece): boolean {

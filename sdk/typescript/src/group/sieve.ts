@@ -6,7 +6,7 @@
 import { cutAt, cutsOf, isWork, type Piece } from "../app-pieces.js";
 
 export class Sieve {
-  private inHand: Piece[] = [];
+  inHand: Piece[] = [];
   private waiting: Piece[][] = [];
 
   /** Takes what has been read. A write that was rejected before gets a batch of its own, after the other namespaces. */

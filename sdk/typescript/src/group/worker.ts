@@ -13,6 +13,7 @@ import type { Stamp } from "../closing-bounds.js";
 import { printPlace } from "../feed.js";
 import { ReadError } from "../outcome.js";
 import { parseCursor } from "../reader.js";
+import { DEATHS_ERROR } from "./deaths.js";
 import { type Claim, inRecords, shareOf } from "./ledger.js";
 import type { GroupLog } from "./log.js";
 import { dropped, droppedData, givingUp, goingOn, hasGivenUp } from "./memos.js";
@@ -46,6 +47,8 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   private sieve = new Sieve();
   /** Why the caller has rejected the batch in hand. */
   private rejection: string | undefined;
+  /** Whether the log names that batch as one that this worker is trying. */
+  private isTrying = false;
   /** The bounds that surveys have found on the times of dropped data, and that are not in the log yet. */
   private readonly stamps = new Map<string, Stamp>();
   /** Its first claim's entry. */
@@ -120,8 +123,26 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   }
 
   private async sift(error: string): Promise<void> {
+    if (this.isTrying) await this.log.write({ op: "trying", worker: this.worker, level: 0, last: {} });
     const bad = this.sieve.reject();
-    if (!bad || this.options.isStopping) return;
+    if (bad) await this.hold(bad, error);
+  }
+
+  /** Whether the batch in hand may be given, or has instead been halved or given up for the workers that it has ended. */
+  private async isSafe(): Promise<boolean> {
+    const [{ lastTry }, { log }] = [this.reader, this];
+    const care = lastTry ? log.deaths.care(this.worker, this.sieve.inHand, log.time) : undefined;
+    this.isTrying = typeof care === "object";
+    if (typeof care === "object") await log.write(care);
+    if (care !== "withhold") return !this.options.isStopping;
+    const bad = this.sieve.reject();
+    if (bad) await this.hold({ ...bad, tries: Math.max(bad.tries ?? 0, lastTry! - 1) }, DEATHS_ERROR);
+    return false;
+  }
+
+  /** Has a namespace wait at what is to blame there. Its last try is noted first. */
+  private async hold(bad: Piece, error: string): Promise<void> {
+    if (this.options.isStopping) return;
     const note = (bad.tries ?? 0) + 1 >= (this.reader.lastTry ?? Infinity) && givingUp(bad);
     if (note) {
       // If this is not saved, a successor's letter only lacks the error.
@@ -184,9 +205,11 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       else if (!serving) await this.takeUp({ fence: member.fence, shares: due });
       else {
         const batch = this.take(serving.claim);
-        if (batch?.entries.length || batch?.notices.length) return batch;
+        if (batch?.entries.length || batch?.notices.length) {
+          if (await this.isSafe()) return batch;
+        }
         // One with nothing to give only moves starts.
-        if (batch) await this.commit(batch.cursors);
+        else if (batch) await this.commit(batch.cursors);
         else if (this.reader.isDone && !serving.isDone) [serving.isDone, this.renewAt] = [true, 0];
         else await this.reader.rota.sleep();
       }

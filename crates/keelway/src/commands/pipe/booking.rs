@@ -84,6 +84,7 @@ impl Booking<'_> {
                     feed.reject(&anyhow!("the batch is too large"), false);
                 }
                 Some(Turn::Entries(batch)) => {
+                    feed.spare();
                     let booked = self.book(session, &batch).await;
                     self.blame.settle(feed, &batch, booked)?;
                     self.patience.renew();

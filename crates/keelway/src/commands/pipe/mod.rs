@@ -168,8 +168,7 @@ impl Sink {
     ) -> Result<()> {
         let mut blame = Blame::new(sieves);
         while let Some(batch) = stop.run_until_cancelled(feed.next()).await.transpose()?.flatten() {
-            let is_owed = || batch.claim.is_none_or(|claim| feed.holds(claim));
-            let taken = self.take(&batch, with_ns, patience, is_owed).await;
+            let taken = self.take(feed, &batch, with_ns, patience).await;
             let settled = if stop.is_cancelled() { taken } else { blame.settle(feed, &batch, taken) };
             settled.with_context(|| {
                 let entries = match (batch.entries.first(), batch.entries.last()) {
@@ -182,14 +181,15 @@ impl Sink {
         Ok(())
     }
 
-    /// Hands over all of a batch, or as much as it gets through while the batch `is_owed`.
+    /// Hands over all of a batch, or as much as it gets through while the worker holds its claim.
     async fn take(
         &mut self,
+        feed: &Feed,
         batch: &AppBatch,
         with_ns: bool,
         patience: &Patience,
-        is_owed: impl Fn() -> bool,
     ) -> Result<()> {
+        let is_owed = || batch.claim.is_none_or(|claim| feed.holds(claim));
         let fence = batch.claim.map(|claim| claim.fence);
         match self {
             Self::Command(command) => {
@@ -202,7 +202,10 @@ impl Sink {
                     let trouble = format!("the command ended with {status}");
                     match status.code() {
                         Some(0) => Ok(()),
-                        Some(TRY_AGAIN) if fence.is_some() => Err(Outage::error(trouble)),
+                        Some(TRY_AGAIN) if fence.is_some() => {
+                            feed.spare();
+                            Err(Outage::error(trouble))
+                        }
                         Some(code) if CANNOT_RUN.contains(&code) => bail!(trouble),
                         _ => bail!(Rejection::sure(trouble)),
                     }
@@ -210,6 +213,7 @@ impl Sink {
                 patience.outlast(step).await
             }
             Self::Webhook(webhook) => {
+                feed.spare();
                 webhook.post(fence, Line::with_cuts(batch, true), patience, is_owed).await
             }
         }

@@ -1,0 +1,122 @@
+//! Finds an entry that kills each worker which gets it, in a group that has dead letters.
+//!
+//! For a while after a lease has run out, workers say in the group's log what they are about to try. If one's lease
+//! then runs out too, its successor gives those entries in smaller batches, and in the end one by one. A write that has
+//! ended three workers by itself is given up. All of this is a hint: a trim of the log only costs more deaths.
+
+use super::{ledger::Ledger, memos, record::Record};
+use crate::app_reader::Piece;
+use keelway_format::{Entry, NsId, Time};
+use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
+
+/// The most writes in a batch at each level of suspicion from 1. Each death raises the level.
+const MOST_WRITES: [usize; 3] = [256, 16, 1];
+const LONE_DEATHS: usize = 3;
+/// How long after a lease has run out the workers are wary.
+const WARY_MS: u64 = 60_000;
+pub(super) const ERROR: &str = "3 workers died while they had only this";
+
+/// An entry of the group's log that names a worker's batch, until its next such entry or claim. It is no record.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "op", rename = "trying")]
+pub(super) struct Trying {
+    worker: String,
+    /// The level of suspicion, should the worker die.
+    level: usize,
+    /// By namespace, twice the number of the batch's last entry, and one more for a notice.
+    last: HashMap<String, u64>,
+}
+
+impl Trying {
+    /// Says that the worker's batch has done it no harm.
+    pub fn nothing(worker: &str) -> Self {
+        Self { worker: worker.into(), level: 0, last: HashMap::new() }
+    }
+}
+
+/// What a worker must do about a batch.
+pub(super) enum Care {
+    None,
+    /// It first writes this.
+    Announce(Trying),
+    /// It halves the batch, or gives up the one write that is left.
+    Withhold,
+}
+
+struct Suspicion {
+    last: u64,
+    level: usize,
+    /// The worker that had the entries. They are cleared if it turns out to be alive.
+    worker: String,
+}
+
+#[derive(Default)]
+pub(super) struct Deaths {
+    last_lapse: Option<Time>,
+    trying: HashMap<String, Trying>,
+    suspicions: HashMap<NsId, Suspicion>,
+}
+
+/// The numbers of a piece's first and last entry or notice, as `Trying` counts them.
+fn span(piece: &Piece) -> Option<(u64, u64)> {
+    let first = memos::giving_up(piece)?.seq;
+    Some((first, piece.entries.last().map_or(first, |last| 2 * last.seq)))
+}
+
+impl Deaths {
+    /// Takes an entry of the group's log, before the `ledger` has it.
+    pub fn see(&mut self, ledger: &Ledger, entry: &Entry, record: Option<&Record>) {
+        for worker in ledger.lapsed_by(entry.time) {
+            self.last_lapse = Some(entry.time);
+            let Some(Trying { worker, level, last }) = self.trying.remove(worker) else { continue };
+            let suspicion = |(ns, last): (String, u64)| {
+                Some((ns.parse::<NsId>().ok()?, Suspicion { last, level, worker: worker.clone() }))
+            };
+            self.suspicions.extend(last.into_iter().filter_map(suspicion));
+        }
+        match record {
+            Some(Record::Claim { worker, .. } | Record::Leave { worker }) => {
+                self.trying.remove(worker);
+                self.suspicions.retain(|_, suspicion| suspicion.worker != *worker);
+            }
+            Some(Record::Save { places, .. }) if !self.suspicions.is_empty() => {
+                for place in places {
+                    if self.suspicions.get(&place.ns).is_some_and(|suspicion| suspicion.last <= 2 * place.seq)
+                    {
+                        self.suspicions.remove(&place.ns);
+                    }
+                }
+            }
+            Some(Record::Seek { .. }) => *self = Self::default(),
+            Some(_) => {}
+            None => {
+                let trying =
+                    entry.write.payload().and_then(|bytes| serde_json::from_slice::<Trying>(bytes).ok());
+                self.trying.extend(trying.map(|trying| (trying.worker.clone(), trying)));
+            }
+        }
+    }
+
+    /// `now` is the latest time in the group's log.
+    pub fn care(&self, worker: &str, batch: &[Piece], now: Time) -> Care {
+        let Some(lapse) = self.last_lapse else { return Care::None };
+        let work = || batch.iter().filter_map(|piece| Some((piece, span(piece)?)));
+        let level_of = |(piece, (first, _)): (&Piece, (u64, u64))| {
+            self.suspicions.get(&piece.ns()).filter(|one| first <= one.last).map_or(0, |one| one.level)
+        };
+        let level = work().map(level_of).max().unwrap_or(0);
+        let writes: usize = work().map(|(piece, _)| piece.cuts().len() + 1).sum();
+        let smallness = MOST_WRITES.iter().filter(|most| writes <= **most).count();
+        let was_there =
+            work().any(|(piece, _)| piece.entries.first().is_none_or(|first| first.time <= lapse));
+        if smallness < level.min(MOST_WRITES.len()) || level >= MOST_WRITES.len() + LONE_DEATHS {
+            Care::Withhold
+        } else if level > 0 || was_there && now <= lapse.plus_ms(WARY_MS) {
+            let last = work().map(|(piece, (_, last))| (piece.ns().to_string(), last)).collect();
+            Care::Announce(Trying { worker: worker.into(), level: level.max(smallness) + 1, last })
+        } else {
+            Care::None
+        }
+    }
+}
