@@ -186,7 +186,7 @@ There, at a load average of 150 to 200, `--relays --nodes 12` still [left reader
 | The proxy kept the usual soft limit of 1,024 open files, so that many kept connections left `/livez` unanswered | Fixed |
 | It hung up unannounced after an answer that came before the body was read, and the caller lost its next call | Fixed |
 | Two of its codes differed from those of HTTP, which its page names | Fixed |
-| Workers with different keys each write a letter for one entry, and an entry can be both taken and lettered | The manual had promised more, and now says so |
+| Workers with different keys each write a letter for one entry, and an entry can be both taken and lettered | The manual had promised more, and now says so. A group has since come to note what it gives up, and the judge now fails an entry that is both, unless the claim under which it was taken ended with that batch and a later one rejected it |
 | A recovery that cuts a batch leaves readers with its first entries, which a retry delivers again | Now among the limits. A second recovery, before or after the retry, keeps the batch in one place |
 | Any guest could `leave`, and so make a log unreadable to clients of 0.5.0 | It now takes a setting. It never reached `main` |
 | A key whose role had been given back was turned away while it still sent its invitation | Fixed before it reached `main` |

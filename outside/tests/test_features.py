@@ -49,7 +49,7 @@ def test_a_lapse_that_has_not_come_is_caught(is_withdrawn: bool) -> None:
     [
         (None, ["taken", "taken"]),
         (None, ["rejected", "rejected", "letter"]),
-        (None, ["rejected", "rejected", "letter", "taken"]),
+        ("dead-letters", ["rejected", "rejected", "letter", "taken"]),
         ("dead-letters", []),
         ("dead-letters", ["rejected", "rejected"]),
         ("dead-letters", ["rejected", "letter"]),
@@ -63,10 +63,26 @@ def test_each_entry_is_taken_or_has_one_letter(promise: str | None, fate: list[s
     assert p.broken() == {promise} - {None}
 
 
+@pytest.mark.parametrize(
+    ("is_excused", "fate"),
+    [
+        (True, [("taken", 2), ("rejected", 3), ("rejected", 3)]),
+        (False, [("rejected", 2), ("rejected", 2), ("taken", 3)]),
+        (False, [("taken", 2), ("rejected", 2), ("rejected", 3)]),
+    ],
+)
+def test_a_letters_entry_is_taken_only_by_a_worker_that_lost_it(is_excused: bool, fate: list[tuple[str, int]]) -> None:
+    p = Paper()
+    *others, last = map(glimpse_of, p.log)
+    p.events += [Worked(NS.hex(), "taken", others, 1), *(Worked(NS.hex(), how, [last], at) for how, at in fate)]
+    p.events.append(Worked(NS.hex(), "letter", [last]))
+    assert p.broken() == (set() if is_excused else {"dead-letters"})
+
+
 def test_a_letter_of_another_payload_is_caught() -> None:
     p = Paper()
     entries = list(map(glimpse_of, p.log))
-    p.events += [Worked(NS.hex(), how, entries) for how in ("taken", "rejected", "rejected")]
+    p.events += [Worked(NS.hex(), how, entries, at) for at, how in enumerate(("taken", "rejected", "rejected"))]
     p.events.append(Worked(NS.hex(), "letter", [(*entries[4][:3], "another")]))
     assert p.broken() == {"same-for-all"}
 

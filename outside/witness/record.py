@@ -215,6 +215,8 @@ class Worked(NamedTuple):
     ns: str
     how: str
     entries: Sequence[Glimpse]
+    fence: int = 0
+    """That of the claim under which the sink had them. One claim's batches are recorded in their order."""
 
 
 class Replaced(NamedTuple):

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 from contextlib import suppress
 from typing import Any
 
@@ -15,7 +16,7 @@ from .http import glimpse_of_json
 
 SINK = """batch=$(cat); how=taken
 case $batch in *'"data":"bad'*) how=rejected;; *'"data":"odd'*) [ $(($$ % 3)) = 0 ] || how=rejected;; esac
-printf '%s\n%s\n' "$batch" $how; [ $how = taken ]"""
+printf '%s\n%s\n' "$batch" "$how $KEELWAY_FENCE"; [ $how = taken ]"""
 LONGEST_LIFE_S = 6
 
 
@@ -30,8 +31,9 @@ async def _work(client: Client, ns: bytes, letters: bytes, life_s: float | None)
         batch: list[dict[str, Any]] = []
         output, _ = await process.communicate()
         for line in output.decode().splitlines():
-            if line in ("taken", "rejected"):
-                client.record(Worked(ns.hex(), line, [glimpse_of_json(one) for one in batch if "signer" in one]))
+            if verdict := re.search(r"^(taken|rejected) (\d+)$", line):
+                entries = [glimpse_of_json(one) for one in batch if "signer" in one]
+                client.record(Worked(ns.hex(), verdict[1], entries, int(verdict[2])))
                 batch = []
             else:
                 with suppress(ValueError):  # A kill may have cut the sink's input short.
