@@ -8,6 +8,7 @@ from gateways import Liar
 from rig import Connect, Json, Network
 from test_apps import create_lots
 from test_liars import DECLINED, QUERY, UNAVAILABLE
+from test_proxy import generated, running  # noqa: F401
 from test_trouble import fill, letters, places, take, work
 
 
@@ -77,3 +78,15 @@ def test_an_entry_that_kills_each_worker_becomes_a_letter(network: Network, conn
     [letter] = letters(network, dead)
     assert (letter["ns"], letter["seq"], "workers died" in letter["error"]) == (lot, 400, True)
     assert deaths >= 4
+
+
+def test_an_entry_after_which_no_caller_comes_back_becomes_a_letter(network: Network) -> None:
+    for command in "ns create lot", "ns create dead":
+        network.cli(*command.split())
+    with running(network) as proxy:
+        kinds = []
+        for _ in range(5):
+            joining = {"group": "g", "ns": "lot", "dead_letter": "dead", "lease_ms": 3000}
+            turn = proxy("next_turn", proxy("join", body=joining)["worker"], body={})
+            kinds += [one["kind"] for one in turn["entries"] + turn["notices"]]
+    assert kinds == ["create"] * 4 + ["dead_letter"]

@@ -54,7 +54,7 @@ One bid that was not JSON ended all three workers of a webhook, each as it took 
 | Its namespace's entries are kept in memory | A bidder who writes 1 MiB of junk to 5,000 lots takes 5 GB | No |
 | Its namespace's read is ended, and opened again after a pause | A round trip and perhaps a page for each try | Chosen. The letter is written by that namespace's own task too, so a dead-letter namespace that is down stops no other |
 
-A letter's write is named for the group, the entry and its era, so the log itself drops a second one. The count of tries is in the worker's memory, since a record for each try would cost the group a write. An entry that kills the worker's own process is therefore never counted.
+A letter's write is named for the group, the entry and its era, so the log itself drops a second one. The count of tries is in the worker's memory, since a record for each try would cost the group a write. An entry that kills the worker's own process [is counted in another way](bugs/entry-kills-every-worker.md).
 
 A sink that is broken for every entry cannot be told from one that gets only bad entries. Three rules were thought through and dropped. Ending the worker after many rejections in a row lets a bidder stop it, by writing junk to that many lots. Counting a try only if the sink has taken something since never gets past a lone bad entry in a quiet app. Probing with an empty batch sends webhooks what they have never had.
 So a sink says which it is, by exit 75 or status 503, and one that cannot say so fills the dead-letter log, where nothing is lost. [A later rule](whose-fault.md) uses two of those for the errors that used to end a worker. Status 500 is the hard case, since most frameworks give it for both. It counts as a rejection unless that would end a worker which used to wait out its time-out.

@@ -35,6 +35,12 @@ impl Trying {
     }
 }
 
+/// An entry that counts as the end of this worker's lease. A proxy writes it as it leaves for a caller that is gone.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Died {
+    pub died: String,
+}
+
 /// What a worker must do about a batch.
 pub(super) enum Care {
     None,
@@ -67,16 +73,10 @@ fn span(piece: &Piece) -> Option<(u64, u64)> {
 impl Deaths {
     /// Takes an entry of the group's log, before the `ledger` has it.
     pub fn see(&mut self, ledger: &Ledger, entry: &Entry, record: Option<&Record>) {
-        for worker in ledger.lapsed_by(entry.time) {
-            self.last_lapse = Some(entry.time);
-            let Some(Trying { worker, level, last }) = self.trying.remove(worker) else { continue };
-            let suspicion = |(ns, last): (String, u64)| {
-                Some((ns.parse::<NsId>().ok()?, Suspicion { last, level, worker: worker.clone() }))
-            };
-            self.suspicions.extend(last.into_iter().filter_map(suspicion));
-        }
+        ledger.lapsed_by(entry.time).for_each(|worker| self.lose(worker, entry.time));
         match record {
-            Some(Record::Claim { worker, .. } | Record::Leave { worker }) => {
+            Some(Record::Leave { worker }) => _ = self.trying.remove(worker),
+            Some(Record::Claim { worker, .. }) => {
                 self.trying.remove(worker);
                 self.suspicions.retain(|_, suspicion| suspicion.worker != *worker);
             }
@@ -91,11 +91,23 @@ impl Deaths {
             Some(Record::Seek { .. }) => *self = Self::default(),
             Some(_) => {}
             None => {
-                let trying =
-                    entry.write.payload().and_then(|bytes| serde_json::from_slice::<Trying>(bytes).ok());
-                self.trying.extend(trying.map(|trying| (trying.worker.clone(), trying)));
+                let payload = entry.write.payload().map_or(&[][..], |bytes| bytes);
+                if let Ok(trying) = serde_json::from_slice::<Trying>(payload) {
+                    self.trying.insert(trying.worker.clone(), trying);
+                } else if let Ok(Died { died }) = serde_json::from_slice(payload) {
+                    self.lose(&died, entry.time);
+                }
             }
         }
+    }
+
+    fn lose(&mut self, worker: &str, time: Time) {
+        self.last_lapse = Some(time);
+        let Some(Trying { worker, level, last }) = self.trying.remove(worker) else { return };
+        let suspicion = |(ns, last): (String, u64)| {
+            Some((ns.parse::<NsId>().ok()?, Suspicion { last, level, worker: worker.clone() }))
+        };
+        self.suspicions.extend(last.into_iter().filter_map(suspicion));
     }
 
     /// `now` is the latest time in the group's log.

@@ -3,7 +3,7 @@
 //! It writes one record at a time and reads it back before it goes on, so the ledger alone says what it holds.
 //! It changes its claim only between batches, so workers that stay alive never get the same entry.
 
-use super::deaths::{self, Care, Trying};
+use super::deaths::{self, Care, Died, Trying};
 use super::{Claim, Group, GroupError, Shares, Tries};
 use super::{ledger::PLACES_PER_RECORD, log::Log, memos, record::Record, sieve::Sieve};
 use crate::app::{History, Rank};
@@ -30,6 +30,8 @@ pub(super) enum Ask {
     PutBack,
     Reject(Rejection),
     Spare,
+    /// The caller has died with its batch, and the worker leaves next.
+    Abandon,
     /// It is answered once the earlier ones are carried out.
     Flush(oneshot::Sender<()>),
 }
@@ -127,6 +129,7 @@ impl Seat {
             match ask {
                 Ask::Next | Ask::Commit => self.take_back(),
                 Ask::PutBack | Ask::Reject(_) => self.in_hand.clear(),
+                Ask::Abandon => self.abandon().await,
                 Ask::Resume(_) | Ask::Spare | Ask::Flush(_) => {}
             }
         }
@@ -177,6 +180,7 @@ impl Seat {
                 Some(Ask::Commit) => self.commit().await?,
                 Some(Ask::PutBack) => self.put_back().await,
                 Some(Ask::Reject(rejection)) => self.reject(rejection).await?,
+                Some(Ask::Abandon) => self.abandon().await,
                 Some(Ask::Spare) => self.spare().await,
                 Some(Ask::Flush(done)) => _ = done.send(()),
                 Some(Ask::Resume(own)) => self.resume(self.log.ledger.with_own(own, &self.reader.catalog)),
@@ -232,6 +236,12 @@ impl Seat {
     async fn spare(&mut self) {
         if std::mem::take(&mut self.is_trying) {
             self.jot(&Trying::nothing(&self.worker)).await;
+        }
+    }
+
+    async fn abandon(&mut self) {
+        if self.group.dead_letter.is_some() {
+            self.jot(&Died { died: self.worker.clone() }).await;
         }
     }
 

@@ -24,11 +24,13 @@ export interface Trying {
   last: Record<string, number>;
 }
 
-function tryingIn({ text }: Entry): Trying | undefined {
+/** A proxy says that a worker has `died` as it leaves for a caller that is gone. That counts as the end of its lease. */
+function hintIn({ text }: Entry): Trying | { died: string } | undefined {
   try {
-    const trying = JSON.parse(text) as Trying;
-    const isWhole = [trying.level, ...Object.values(trying.last)].every(Number.isSafeInteger);
-    return isWhole && typeof trying.worker === "string" ? trying : undefined;
+    const hint = JSON.parse(text) as Trying & { died?: unknown };
+    if (typeof hint.died === "string") return { died: hint.died };
+    const isWhole = [hint.level, ...Object.values(hint.last)].every(Number.isSafeInteger);
+    return isWhole && typeof hint.worker === "string" ? hint : undefined;
   } catch {
     return undefined;
   }
@@ -43,14 +45,9 @@ export class Deaths {
   /** Takes an entry of the group's log, before the `ledger` has it. */
   see(ledger: Ledger, entry: Entry, record: GroupRecord | undefined): void {
     const { trying, suspicions } = this;
-    for (const [worker, { until }] of ledger.workers) {
-      if (until > entry.time) continue;
-      this.lastLapse = entry.time;
-      const batch = trying.get(worker);
-      if (batch) for (const ns of Object.keys(batch.last)) suspicions.set(ns, batch);
-      trying.delete(worker);
-    }
-    if (record?.op === "claim" || record?.op === "leave") {
+    for (const [worker, { until }] of ledger.workers) if (until <= entry.time) this.lose(worker, entry.time);
+    if (record?.op === "leave") trying.delete(record.worker);
+    else if (record?.op === "claim") {
       trying.delete(record.worker);
       for (const [ns, { worker }] of suspicions) if (worker === record.worker) suspicions.delete(ns);
     } else if (record?.op === "save" && suspicions.size > 0) {
@@ -60,9 +57,17 @@ export class Deaths {
       for (const all of [trying, suspicions]) all.clear();
       this.lastLapse = undefined;
     } else if (!record) {
-      const batch = tryingIn(entry);
-      if (batch) trying.set(batch.worker, batch);
+      const hint = hintIn(entry);
+      if (hint && "op" in hint) trying.set(hint.worker, hint);
+      else if (hint) this.lose(hint.died, entry.time);
     }
+  }
+
+  private lose(worker: string, time: number): void {
+    const batch = this.trying.get(worker);
+    if (batch) for (const ns of Object.keys(batch.last)) this.suspicions.set(ns, batch);
+    this.trying.delete(worker);
+    this.lastLapse = time;
   }
 
   /**
