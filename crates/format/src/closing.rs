@@ -1,13 +1,14 @@
 //! When a namespace closes. Committees, auditors and readers all work that out from its entries, with this type.
 
 use crate::{Action, Change, Entry, Setting, Time};
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// What a namespace's entries so far say about its close.
 ///
 /// It closes at the later of `close_at` and the last data entry's time plus `extend_ms`, and never after `close_by`,
 /// a `Close` or a `Delete`.
 /// Data from before the first entry that set an extension does not count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Closing {
     pub close_at: Option<Time>,
     pub extend_ms: Option<u64>,

@@ -11,6 +11,7 @@ use crate::Log;
 use crate::grants::Rank;
 use crate::policy::Policy;
 use crate::rights::rank_for;
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Action, Change, Grants, PublicKey, Seq, Setting, Signers, Write};
 
 /// How many items of settings and revocations a namespace may take in a row without being metered. The settings
@@ -35,7 +36,7 @@ enum Payer {
 }
 
 /// The size of a policy, and of the settings and revocations that end its log.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Size {
     items: u64,
     /// The same with those that count for nothing.

@@ -4,6 +4,7 @@
 //! The namespace is frozen until its owners consent to that, with a `Resume` for the committee's era.
 
 use crate::{Decision, Log, Policy};
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Body, Entry, Era, NotYet, PublicKey, Refusal, Seq, Verdict, Write};
 use keelway_marks::rule;
 
@@ -12,7 +13,7 @@ use keelway_marks::rule;
 /// That is its `Resume`, unless this names an earlier entry as [the last that was kept](Body::kept). The entries
 /// between them were held back until then, and may not be those that an earlier era saved under their numbers. If the
 /// `Resume` also expects its number, they are instead the trimmed start of an atomic batch whose end was lost.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Eras {
     beginnings: Vec<(Era, Seq)>,
     /// The last entry before each such batch, and the last that the log has of it.

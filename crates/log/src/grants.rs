@@ -4,11 +4,13 @@
 //! grant still stands is worked out when it is used, by following at most three links to the
 //! owners. A grant that has fallen never stands again.
 
+mod lists;
 mod oversight;
 mod renewals;
 mod withdrawals;
 
 use crate::table::{Row, Table};
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Grants, PublicKey, Role, Seq};
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, num::NonZeroU64};
@@ -17,7 +19,7 @@ use std::{collections::BTreeMap, num::NonZeroU64};
 pub const GRANTS_PER_ROLE: usize = 4;
 
 /// How far a key's say over other keys goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Rank {
     None,
     Inviter,
@@ -45,7 +47,7 @@ pub struct Right {
     pub granted_at: Seq,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Issuer {
     Owners,
     /// One key with owner rank. Its grants outlast its ownership.
@@ -65,7 +67,7 @@ impl Issuer {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct Grant {
     at: Seq,
     issuer: Issuer,
@@ -94,7 +96,7 @@ enum Effect {
 }
 
 /// All that the log says about one key.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {
     revoked_at: Option<NonZeroU64>,
     /// The grants that this key made at a higher number have fallen.
@@ -105,6 +107,7 @@ pub(crate) struct Record {
     pub has_app_role: bool,
     /// The highest that it had before a withdrawal, if it had ever been granted by then.
     pub former_rank: Option<Rank>,
+    #[borsh(serialize_with = "lists::save", deserialize_with = "lists::load")]
     grants: SmallVec<[Grant; 1]>,
 }
 
@@ -133,7 +136,7 @@ impl Record {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Keys {
     pub table: Table<Record>,
     /// Whether an invitation has ever made a grant.
@@ -141,6 +144,7 @@ pub(crate) struct Keys {
     /// The grants of `Writer` and `Reader` that found no place in their key's record, or only an invitation in it.
     /// They let the key write and read, with no guest's limits. Logs of 0.5.0 were judged without them, so they have no
     /// say in who may revoke the key, or in whether an invitation is recorded.
+    #[borsh(serialize_with = "lists::save_all", deserialize_with = "lists::load_all")]
     spare: BTreeMap<PublicKey, SmallVec<[Grant; 1]>>,
     oversight: oversight::Oversight,
     withdrawals: Option<Box<withdrawals::Withdrawals>>,

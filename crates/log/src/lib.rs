@@ -33,7 +33,7 @@ pub use cost::{FREE_ITEMS_IN_A_ROW, guard};
 pub use early_close::{CLOSE_SLACK_MS, closing_at, may_move_close, saved_as};
 pub use eras::{Eras, era_begins_at};
 pub use grants::{GRANTS_PER_ROLE, Right};
-pub use log::{Log, Savepoint};
+pub use log::{Folded, Log, Savepoint};
 pub use losses::Loss;
 pub use policy::Policy;
 pub use repeats::repeats;

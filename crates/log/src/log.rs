@@ -2,6 +2,7 @@
 
 use crate::accept::{Before, Decision, Known};
 use crate::policy::Policy;
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
     Action, Closing, Entry, Frontier, Hash, Hashed, Head, Leaves, NsId, Refusal, Seq, Signers, Subtree, Time,
     Verdict, Write, leaf_hash, next_policy_hash,
@@ -21,6 +22,21 @@ pub struct Log {
     old_through: Seq,
     /// The stamp of the last data entry, if there is one.
     pub(crate) data_time: Time,
+}
+
+/// What a namespace's policy entries add up to. Its encoding is only for the release that made it.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Folded {
+    hash: Hash,
+    policy: Option<Box<Policy>>,
+}
+
+impl Folded {
+    /// Takes in the next policy entry, which is not checked again.
+    pub fn add(&mut self, entry: &Entry) {
+        self.hash = next_policy_hash(&self.hash, &entry.leaf());
+        Policy::fold(&mut self.policy, &entry.write, entry.seq);
+    }
 }
 
 /// All of a [`Log`] that data entries change.
@@ -50,18 +66,23 @@ impl Log {
         tree: Frontier,
         policy_entries: impl IntoIterator<Item = Entry>,
     ) -> Self {
-        let mut log = Self {
+        let mut folded = Folded::default();
+        policy_entries.into_iter().for_each(|entry| folded.add(&entry));
+        Self::of(network, ns, tree, folded)
+    }
+
+    /// The same from the fold of those entries.
+    pub fn of(network: NsId, ns: NsId, tree: Frontier, Folded { hash, policy }: Folded) -> Self {
+        Self {
             network,
             ns,
             tree,
             unplanted: 0,
-            policy_hash: Hash::default(),
-            policy: None,
+            policy_hash: hash,
+            policy,
             old_through: 0,
             data_time: Time(0),
-        };
-        policy_entries.into_iter().for_each(|entry| log.fold(&entry.write, entry.seq, &entry.leaf()));
-        log
+        }
     }
 
     /// Tells a restored log the time of its last data entry, which a soft close counts from.

@@ -5,13 +5,14 @@ use crate::eras::Eras;
 use crate::grants::{GRANTS_PER_ROLE, Issuer, Keys, Rank, Record, Right};
 use crate::readings::LastChanges;
 use crate::writers::WriterRules;
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
     Action, Change, Closing, Era, FirstPolicy, Hash, NsId, Owners, Placement, PublicKey, Retention, Role,
     Seq, Setting, Signers, Time, Write, WriteId, encode,
 };
 use std::borrow::Cow;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Policy {
     name: String,
     creator: PublicKey,

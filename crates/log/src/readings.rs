@@ -4,11 +4,12 @@
 //! apply this rule, so no entry that has a number is judged by it.
 
 use crate::{Log, Policy};
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Action, Change, NotYet, Original, Reading, Seq, Setting, Write};
 
 /// The last entries that can outdate a reading. Data, grants, guests and plain withdrawals are not among them, so
 /// they starve no change.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LastChanges {
     /// Of the closing time, its extension or its limit.
     closing: Seq,

@@ -3,6 +3,7 @@
 //! Rows sit in fixed-size chunks, so none is moved twice and a [`Row`] stays valid. The index is
 //! split into shards of unequal sizes, so they double one at a time instead of all together.
 
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use hashbrown::HashTable;
 use keelway_format::PublicKey;
 use smallvec::SmallVec;
@@ -14,7 +15,7 @@ use std::ops::{Index, IndexMut};
 const CHUNK_ROWS: usize = 4096;
 const SHARDS: u64 = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Row(u32);
 
 /// Half of a key's hash beside its row, so that a shard grows without touching the rows.
@@ -117,6 +118,27 @@ impl<T: Default> Table<T> {
         const ONE: u64 = 1 << 16;
         let x = hash >> 48;
         (x * (4 * ONE - x) * self.shards.len() as u64 / (3 * ONE * ONE)) as usize
+    }
+}
+
+impl<T: Default + BorshSerialize> BorshSerialize for Table<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.len() as u32).serialize(writer)?;
+        self.iter().try_for_each(|row| row.serialize(writer))
+    }
+}
+
+impl<T: Default + BorshDeserialize> BorshDeserialize for Table<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut table = Self::default();
+        for number in 0..u32::deserialize_reader(reader)? {
+            let row = table.row(&PublicKey::deserialize_reader(reader)?);
+            if row != Row(number) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            table[row] = T::deserialize_reader(reader)?;
+        }
+        Ok(table)
     }
 }
 

@@ -4,9 +4,10 @@
 //! its payload is gone, and a rate depends on entries that a trim may have dropped.
 
 use crate::Policy;
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Rate, Setting, Signers, Write};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Limits {
     pub max_payload: Option<u32>,
     pub writes_per_key: Option<Rate>,
@@ -34,7 +35,7 @@ impl Limits {
 }
 
 /// A field that a change sets, even to none, holds for every key. Until then guests have its default.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WriterRules {
     all: Limits,
     guests: Limits,

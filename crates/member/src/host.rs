@@ -82,7 +82,7 @@ impl Host {
             self.out.effect(Effect::RosterGrew { size: growth.tree.size(), unread });
         }
         self.counters.entries_applied += u64::from(growth.extent.count);
-        self.spaces.apply(&growth);
+        self.spaces.apply(&growth, &self.tuning);
         if let Some(tip) = self.spaces.tip(growth.ns) {
             self.apps.settle(tip);
             if let Some(policy) = tip.log.policy().filter(|_| self.apps.has_tickets()) {

@@ -151,9 +151,7 @@ impl Work {
             }
             Self::Tend => disk.index.tend().map(|()| Outcome::Tended(disk.index.needs_tending()))?,
             Self::CheckBatches(parts) => Outcome::CheckedBatches(checks::run(parts)),
-            Self::Load { network, lookups } => {
-                Outcome::Loaded(lookups.iter().map(|one| one.run(disk, network)).collect::<Result<_, _>>()?)
-            }
+            Self::Load { network, lookups } => Outcome::Loaded(Lookup::run_all(lookups, disk, network)?),
             Self::Chore(chore) => Outcome::Finished(chore.run(disk)?),
             Self::Read(reading) => Outcome::Served(Box::new(reading.run(disk)?)),
             Self::Uncovered { committee, token, from, until } => {

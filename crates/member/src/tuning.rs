@@ -121,6 +121,8 @@ pub struct Tuning {
     /// With less disk free than this a node turns data away. With half of it, it stores no data that a
     /// committee can commit without it, and keeps the rest for votes, reads, revocations and trims.
     pub reserve_bytes: u64,
+    /// Once a namespace has so many bytes of policy entries past their stored sums, those are brought up to date.
+    pub unfolded_bytes: u64,
     /// The pause between the steps of cleaning the disk.
     pub chore_gap: Duration,
     /// How often retention is enforced.
@@ -224,6 +226,7 @@ impl Default for Tuning {
             crowd_nodes: 50,
             give_up: Duration::from_secs(3),
             reserve_bytes: 512 << 20,
+            unfolded_bytes: 256 << 10,
             chore_gap: Duration::from_millis(25),
             retain_every: Duration::from_secs(5),
             first_scrub: Duration::from_secs(3600),

@@ -44,7 +44,10 @@ pub(crate) fn route(founding: Arc<FirstPolicy>, node: PublicKey) -> MethodRouter
                 "stop the node, and back it up again",
             )
         })?;
-        let steps = futures::stream::try_unfold(begun, |(mut backup, disk)| {
+        let steps = futures::stream::try_unfold(begun, move |(mut backup, disk)| {
+            if let Some(ns) = backup.overtaken() {
+                vital(|| driver.core.lock().hold_trims(ns));
+            }
             aside(move || {
                 let bytes =
                     backup.next(&disk).inspect_err(|error| tracing::warn!(%error, "a backup failed"))?;

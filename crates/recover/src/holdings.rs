@@ -7,8 +7,8 @@ use crate::backup::Entries;
 use crate::unapplied::{Committed, Unapplied};
 use borsh::BorshSerialize;
 use keelway_format::{Certified, Era, Hash, Hashed, Head, NsId, Prefix, PrefixMap, Seq, Time};
-use keelway_log::Log;
-use keelway_store::{self as store, Disk, StoreError, Stored};
+use keelway_log::{Folded, Log};
+use keelway_store::{self as store, Disk, Folding, StoreError, Stored};
 use std::collections::{BTreeSet, VecDeque};
 
 const LISTED_AT_ONCE: usize = 2048;
@@ -66,8 +66,17 @@ pub(crate) struct Local {
 }
 
 impl Local {
-    pub fn read((disk, unapplied): (&Disk, &Unapplied), ns: NsId) -> Result<Self, StoreError> {
-        let (stored, is_damaged) = match store::load(disk, ns, Default::default()) {
+    pub fn read(node: (&Disk, &Unapplied), ns: NsId) -> Result<Self, StoreError> {
+        Self::of(node, ns, Folding::new(ns))
+    }
+
+    /// The same, with as much of its policy as has been read.
+    pub fn of(
+        (disk, unapplied): (&Disk, &Unapplied),
+        ns: NsId,
+        read: Folding<Folded>,
+    ) -> Result<Self, StoreError> {
+        let (stored, is_damaged) = match read.load_all(disk, Default::default()) {
             Err(StoreError::Damaged(_)) => (
                 Stored { tree: store::tree_at(disk, ns, store::size(disk, ns)?)?, ..Stored::default() },
                 true,
@@ -75,7 +84,7 @@ impl Local {
             stored => (stored?, false),
         };
         // The network matters only to a log that judges writes.
-        let mut log = Log::restore(NsId::default(), ns, stored.tree, stored.policy);
+        let mut log = Log::of(NsId::default(), ns, stored.tree, stored.policy);
         let (indexed, mut later, mut overhang) = (log.size(), VecDeque::new(), Vec::new());
         let mut unfiled_head = unapplied.heads.longest_within(ns, indexed);
         for Committed { first, run, old_through, .. } in unapplied.within(ns..=ns) {

@@ -2,6 +2,7 @@
 //!
 //! Only its changes of owners make it long. Of everything else, it holds a few entries however many the policy has.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
     Action, Change, Entry, Hash, Hashed, NsId, Retention, Role, Seq, Setting, check_writes,
 };
@@ -13,7 +14,7 @@ use std::collections::BTreeSet;
 const CLAIMED_BYTES: usize = keelway_format::limits::MESSAGE_BYTES - (16 << 10);
 
 /// Picks a leave out of a namespace's entries, which it is given in order.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Gathering {
     /// The first entry, the changes of owners with the commitments that they used, and the deletion.
     chain: Vec<Entry>,
@@ -29,7 +30,7 @@ pub struct Gathering {
 }
 
 /// The entries that bound what one limit of a retention can have let go. Each pair set a limit and ended it.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Limit {
     setter: Option<Entry>,
     latest: Option<[Entry; 2]>,
@@ -126,10 +127,11 @@ fn entitles(entry: &Entry, trim: &Entry) -> bool {
 }
 
 /// The rights by which the next entry of a leave is judged.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Rights {
     ns: NsId,
     policy: Option<Box<Policy>>,
-    /// What was signed for each change so far.
+    /// What was signed for each change so far that would do more if it came again.
     signed: BTreeSet<Hash>,
 }
 
@@ -144,7 +146,9 @@ impl Rights {
             |change: &Change| !change.roles().is_empty() && !change.roles().contains(&Role::Admin);
         // Nearly all of a large policy is grants that let nobody trim.
         if entry.seq == 1 || !entry.write.body.action.changes().iter().all(gives_less) {
-            self.signed.insert(digest(entry));
+            // Nearly all of a long one is trims, which drop no more under a later number unless their floors were ahead.
+            let is_spent = matches!(change_in(entry), Some(Change::Trim { floor }) if *floor <= entry.seq);
+            self.signed.extend((!is_spent).then(|| digest(entry)));
             Policy::fold(&mut self.policy, &entry.write, entry.seq);
         }
     }

@@ -179,6 +179,9 @@ fn node_limits(dice: &mut Dice) -> Tuning {
     if limits.workers == 1 {
         limits.heavy_bytes_per_s = 1;
     }
+    if limits.chore_gap < Tuning::default().chore_gap {
+        limits.unfolded_bytes = 1;
+    }
     if limits.catch_up_steps_ahead == 2 || limits.requests_per_job == 4 {
         limits.crowd_nodes = 0;
     }

@@ -116,6 +116,7 @@ pub struct Cleaner {
     /// Whether segments of an earlier release wait to be emptied until there is more room.
     pub awaits_room: bool,
     pass: Option<Pass>,
+    pub(crate) round: crate::forgetting::Round,
     /// Whether the last step was the pass's, which takes turns with the other work.
     has_erased: bool,
     /// Whether to look for empty segments before the walk goes on.
@@ -190,6 +191,10 @@ impl Cleaner {
         if !step.changes.is_empty() {
             self.sweeps += 1;
             return step.commit(false).map(|()| true);
+        }
+        if self.round.from.is_some() && !is_sweep_left_out {
+            self.sweeps += 1;
+            return Ok(true);
         }
         self.sweeps = 0;
         let mut walk = Walk::read(&step)?;

@@ -127,8 +127,8 @@ pub(crate) fn visit_from(
 
 /// Runs a read of extents. The cleaner may remove a segment that an older view still points into,
 /// so damage counts only if a second view finds it too.
-pub(crate) fn with_view<T>(disk: &Disk, read: impl Fn(&dyn View) -> Result<T>) -> Result<T> {
-    let attempt = || read(&*disk.index.view()?);
+pub(crate) fn with_view<T>(disk: &Disk, mut read: impl FnMut(&dyn View) -> Result<T>) -> Result<T> {
+    let mut attempt = || read(&*disk.index.view()?);
     match attempt() {
         Err(StoreError::Damaged(_)) => {
             mark("store.read_again");

@@ -9,9 +9,10 @@ use crate::walk::Listed;
 use crate::{Disk, Result, View, extent, ids};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::limits::{DEADLINE_AHEAD_MS, TRIMMED_IDS_KEPT_MS};
-use keelway_format::{Bucket, NsId, Prefix, Seq, Time, decode};
+use keelway_format::{Bucket, NsId, PrefixMap, Seq, Time, decode, encode};
 use keelway_marks::mark;
-use std::ops::ControlFlow;
+use std::collections::BTreeSet;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The trims of one namespace in this long share a sweep.
 const PERIOD_MS: u64 = 600_000;
@@ -50,14 +51,11 @@ pub fn forgotten(disk: &Disk, ns: NsId) -> Result<Forgotten> {
 
 /// For each committee, a time that its applied batches have reached.
 #[derive(Clone, Debug, Default)]
-pub struct LogTimes(pub Vec<(Prefix, Time)>);
+pub struct LogTimes(pub PrefixMap<Time>);
 
 impl LogTimes {
     fn of(&self, ns: NsId) -> Option<Time> {
-        let covering = self.0.iter().filter(|(committee, _)| committee.covers(ns));
-        covering
-            .reduce(|one, other| if one.0.is_above(&other.0) { other } else { one })
-            .map(|(_, time)| *time)
+        self.0.longest(ns).map(|(_, time)| *time)
     }
 }
 
@@ -78,26 +76,50 @@ pub(crate) fn book(step: &mut Step, ns: NsId, summary: &Summary, times: &LogTime
     );
 }
 
-/// Carries out the sweeps that are due, as far as the budget goes.
-pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, times: &LogTimes) -> Result<()> {
-    let Some(latest) = times.0.iter().map(|(_, time)| time.0 / PERIOD_MS).max() else { return Ok(()) };
-    let (view, [first, last]) = (step.view.clone(), [0, u8::MAX].map(|byte| NsId([byte; 32])));
-    rows::scan(&*view, Key::sweep(0, first), Key::sweep(latest, last), |key, row| {
-        let (_, period, ns): (u8, [u8; 8], NsId) = decode(key)?;
-        let (due, sweep) = (Time(u64::from_be_bytes(period) * PERIOD_MS), decode::<Sweep>(row)?);
-        let summary: Summary = rows::get(&*view, Key::summary(ns))?.unwrap_or_default();
-        let rest = match summary.shelf {
-            Some(_) if times.of(ns).is_none_or(|now| now < due) => return Ok(go_on_if(true)),
-            Some(shelf) => sweep.run(step, budget, (shelf, &summary), due)?,
-            None => None,
-        };
-        match rest {
-            Some(rest) => step.put(Key(key.into()), &rest),
-            None => step.delete(Key(key.into())),
+/// A pass over the booked sweeps. None comes due until some committee enters another period, so only that begins one.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Round {
+    /// A hash of each committee's period when it began.
+    periods: u64,
+    /// The key at which it goes on, unless it has ended.
+    pub from: Option<Key>,
+}
+
+impl Round {
+    /// Carries out the sweeps that are due, as far as the budget goes.
+    pub fn go_on(&mut self, step: &mut Step, budget: &mut Budget, times: &LogTimes) -> Result<()> {
+        let periods = Vec::from_iter(times.0.iter().map(|(committee, time)| (committee, time.0 / PERIOD_MS)));
+        let (hash, [first, last]) = (xxh3_64(&encode(&periods)), [0, u8::MAX].map(|byte| NsId([byte; 32])));
+        if self.from.is_none() && std::mem::replace(&mut self.periods, hash) != hash {
+            self.from = Some(Key::sweep(0, first));
         }
-        // A step does not see its own changes, so it leaves a namespace's next sweep to the next step.
-        Ok(if summary.shelf.is_some() { ControlFlow::Break(()) } else { budget.spend(0) })
-    })
+        let latest = periods.iter().map(|(_, period)| *period).max();
+        let Some((from, latest)) = self.from.take().zip(latest) else { return Ok(()) };
+        let (view, mut swept) = (step.view.clone(), BTreeSet::new());
+        rows::scan(&*view, from, Key::sweep(latest, last), |key, row| {
+            let (_, period, ns): (u8, [u8; 8], NsId) = decode(key)?;
+            // A step does not see its own changes, so it leaves a namespace's next sweep to the next step.
+            if !budget.is_left() || swept.contains(&ns) {
+                self.from = Some(Key(key.into()));
+                return Ok(go_on_if(false));
+            }
+            let (due, sweep) = (Time(u64::from_be_bytes(period) * PERIOD_MS), decode::<Sweep>(row)?);
+            let summary: Summary = rows::get(&*view, Key::summary(ns))?.unwrap_or_default();
+            match summary.shelf {
+                Some(_) if times.of(ns).is_none_or(|now| now < due) => {}
+                Some(shelf) if let Some(rest) = sweep.run(step, budget, (shelf, &summary), due)? => {
+                    step.put(Key(key.into()), &rest);
+                    self.from = Some(Key(key.into()));
+                }
+                _ => {
+                    swept.insert(ns);
+                    step.delete(Key(key.into()));
+                }
+            }
+            _ = budget.spend(0);
+            Ok(go_on_if(self.from.is_none()))
+        })
+    }
 }
 
 impl Sweep {

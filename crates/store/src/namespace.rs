@@ -2,14 +2,14 @@
 
 use crate::rows::{self, Key, Kind, go_on_if};
 use crate::summary::Summary;
-use crate::{Disk, Forgotten, Result, StoreError, View, extent};
+use crate::{Disk, Folding, Forgotten, Result, StoreError, View, extent};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Bucket, Entry, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
 use std::ops::RangeInclusive;
 
 /// All that it takes to judge a namespace's next write, if its ID is automatic and newer than those before.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Stored {
+pub struct Stored<F = Vec<Entry>> {
     /// Empty if the namespace is absent.
     pub tree: Frontier,
     /// The stamp of the last entry, unless that is trimmed.
@@ -17,7 +17,8 @@ pub struct Stored {
     /// The stamp of the last data entry, trimmed or not, or else of entry 1. It can be later if 0.4.0 or an earlier
     /// release saved that entry, or if later data is committed and has yet to be copied.
     pub data_time: Time,
-    pub policy: Vec<Entry>,
+    /// The sum of its policy entries.
+    pub policy: F,
     /// An automatic ID in an earlier bucket must be looked up.
     pub horizon: Bucket,
     /// All the automatic IDs in the buckets from the horizon on. They are a few at most.
@@ -25,22 +26,13 @@ pub struct Stored {
     pub forgotten: Forgotten,
 }
 
-/// Reads the namespace's summary and policy entries. The horizon that it returns is no earlier than `horizon`.
+/// Reads the namespace with all its policy entries, whose memory has no bound. A node uses [`Folding::load`].
 pub fn load(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Stored> {
-    extent::with_view(disk, |view| Stored::read(disk, view, Summary::read(view, ns)?, horizon))
+    Folding::new(ns).load_all(disk, horizon)
 }
 
-/// As [`load`], unless that would read more than a few entries.
-pub fn load_if_short(disk: &Disk, ns: NsId, horizon: Bucket) -> Result<Option<Stored>> {
-    extent::with_view(disk, |view| {
-        let summary = Some(Summary::read(view, ns)?).filter(|summary| summary.listed_policy().is_some());
-        summary.map(|summary| Stored::read(disk, view, summary, horizon)).transpose()
-    })
-}
-
-impl Stored {
-    fn read(disk: &Disk, view: &dyn View, mut summary: Summary, horizon: Bucket) -> Result<Self> {
-        let (policy, _) = policy(disk, view, &summary, 1..=Seq::MAX, usize::MAX)?;
+impl Stored<()> {
+    pub(crate) fn read(view: &dyn View, mut summary: Summary, horizon: Bucket) -> Result<Self> {
         let horizon = horizon.max(summary.shelved_until);
         summary.ids.retain(|(key, _)| key.bucket >= Some(horizon));
         let time = (summary.trimmed.size() < summary.tree.size()).then_some(summary.time);
@@ -49,10 +41,15 @@ impl Stored {
             tree: summary.tree,
             time,
             data_time: summary.data_time,
-            policy,
+            policy: (),
             horizon,
             recent: summary.ids,
         })
+    }
+
+    pub fn with<F>(self, policy: F) -> Stored<F> {
+        let Self { tree, time, data_time, policy: (), horizon, recent, forgotten } = self;
+        Stored { tree, time, data_time, policy, horizon, recent, forgotten }
     }
 }
 

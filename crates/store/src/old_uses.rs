@@ -5,7 +5,7 @@
 
 use crate::rows::{self, Key, Kind, Step, go_on_if};
 use crate::summary::{Summary, TINY_BYTES, TINY_ENTRIES};
-use crate::{Disk, Result, extent, read_policy, trim_floor};
+use crate::{Disk, Reach, Result, extent, read_policy, trim_floor};
 use keelway_format::{Entry, NsId, Seq};
 
 /// Those that the namespace's shelf lacks. None can be found once its first entry is trimmed.
@@ -36,8 +36,9 @@ pub fn lost_old_uses(disk: &Disk, ns: NsId) -> Result<Vec<Entry>> {
 
 /// The next few that the namespace's policy holds, from entry `from` on.
 pub fn read_old_uses(disk: &Disk, ns: NsId, mut from: Seq) -> Result<Vec<Entry>> {
+    let reach = extent::with_view(disk, |view| Reach::of_all(disk, view, &Summary::read(view, ns)?))?;
     loop {
-        let (mut entries, more) = read_policy(disk, ns, from, Seq::MAX)?;
+        let (mut entries, more) = read_policy(disk, ns, from, reach.last_old_use.unwrap_or(0))?;
         from = entries.last().map_or(from, |last| last.seq + 1);
         entries.retain(|entry| entry.write.is_old_use());
         if !(more && entries.is_empty()) {
@@ -52,6 +53,7 @@ pub fn restore_old_uses(disk: &Disk, ns: NsId, lost: Vec<Entry>, needless: &[Seq
     let mut step = Step::next(disk)?;
     let mut summary = Summary::read(&*step.view, ns)?;
     let shelf = summary.shelve(&mut step)?;
+    crate::refold::drop_all(&mut step, shelf)?;
     needless.iter().for_each(|seq| step.delete(Key::shelf(shelf, Kind::Policy).number(*seq)));
     if summary.listed_policy().is_some() {
         summary.policy.retain(|seq| !needless.contains(seq));

@@ -3,10 +3,11 @@
 //! The cleaner notes a refund in the step that frees the space. The caller takes it in an update, beside its own
 //! count. So no stop loses one or counts it twice.
 
+use crate::namespace::policy;
 use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
-use crate::{Disk, Result, load};
-use keelway_format::{Bucket, Entry, NsId, PublicKey, decode};
+use crate::{Disk, Reach, Result};
+use keelway_format::{Entry, NsId, PublicKey, decode};
 
 /// About what a named ID takes, which stays for ever and so counts apart from its entry.
 pub const ID_BYTES: u64 = 48;
@@ -28,9 +29,9 @@ impl Refund {
 }
 
 /// The namespace is about to be forgotten, so all that it counts for is free.
-pub(crate) fn note_all(step: &mut Step, ns: NsId, summary: &Summary) -> Result<()> {
-    let policy = load(step.disk, ns, Bucket(u64::MAX))?.policy;
-    let kept: u64 = policy.iter().map(|entry| entry.write.encoded_len() as u64).sum();
+pub(crate) fn note_all(step: &mut Step, summary: &Summary) -> Result<()> {
+    let (policy, _) = policy(step.disk, &*step.view, summary, 1..=1, usize::MAX)?;
+    let kept = Reach::of_all(step.disk, &*step.view, summary)?.bytes;
     let ids = summary.ids.iter().filter(|(key, _)| key.bucket.is_none()).count() as u64 * ID_BYTES;
     let bytes = i64::try_from(summary.bytes.saturating_add(kept).saturating_add(ids)).unwrap_or(i64::MAX);
     let Some((app, _)) = policy.first().and_then(|first| first.write.signatures().next()) else {

@@ -82,7 +82,7 @@ pub fn forget_some(
             forget(&mut step, ns, &summary)?;
             rows_of(ns).iter().for_each(|key| step.delete(Key::meta(key)));
             if notes_refunds {
-                crate::refunds::note_all(&mut step, ns, &summary)?;
+                crate::refunds::note_all(&mut step, &summary)?;
                 return Ok(REFUND_COST);
             }
         }
@@ -196,7 +196,7 @@ fn less(bytes: u64, part: u64) -> Result<u64> {
 }
 
 /// Carries out recorded removals, as far as the budget goes.
-pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, cleaner: &Cleaner) -> Result<()> {
+pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, cleaner: &mut Cleaner) -> Result<()> {
     let view = step.view.clone();
     rows::scan(&*view, Key::junk(Shelf(0)), Key::junk(Shelf(u64::MAX)), |key, app| {
         let app = (!app.is_empty()).then(|| decode(app)).transpose()?;
@@ -222,12 +222,12 @@ pub(crate) fn sweep(step: &mut Step, budget: &mut Budget, cleaner: &Cleaner) -> 
             Ok(budget.spend(0))
         })?;
     }
-    if step.changes.is_empty() { forgetting::sweep(step, budget, &cleaner.log_times) } else { Ok(()) }
+    if step.changes.is_empty() { cleaner.round.go_on(step, budget, &cleaner.log_times) } else { Ok(()) }
 }
 
 fn empty_shelf(step: &mut Step, shelf: Shelf, app: Option<PublicKey>, budget: &mut Budget) -> Result<()> {
     let mut named = 0;
-    let (first, last) = (Key::shelf(shelf, Kind::Extents), Key::shelf(shelf, Kind::Forgotten).last());
+    let (first, last) = (Key::shelf(shelf, Kind::Extents), Key::shelf(shelf, Kind::Folds).last());
     rows::scan(&*step.view.clone(), first, last, |key, row| {
         if Key::on_shelf(key).is_some_and(|(_, kind)| kind.holds_extents()) {
             decode::<Listed>(row)?.extents.iter().for_each(|extent| step.release(extent));

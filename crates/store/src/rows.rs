@@ -38,6 +38,8 @@ pub(crate) enum Kind {
     Named,
     /// Nothing: what it has [`crate::Forgotten`].
     Forgotten,
+    /// A [`crate::Slot`]: the label of that sum of its policy entries. With a side and an offset: a page of it.
+    Folds,
 }
 
 impl Kind {

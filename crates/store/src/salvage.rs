@@ -3,7 +3,7 @@
 use crate::rows::State;
 use crate::segment::{Frame, Header};
 use crate::summary::Summary;
-use crate::{Disk, Pos, Result, Segment, StoreError, Tree, extent};
+use crate::{Disk, Pos, Reach, Result, Segment, StoreError, Stored, Tree, extent};
 use bytes::Bytes;
 use keelway_format::{DiskId, NsId, Seq};
 use std::ops::ControlFlow::Continue;
@@ -36,8 +36,10 @@ pub fn salvage_journal(disk: &Disk, take: impl FnMut(Salvaged)) -> Result<()> {
 /// A namespace's size, unless the index has lost one of the rows that say what its entries are and where.
 pub fn size_if_whole(disk: &Disk, ns: NsId) -> Result<Seq> {
     let view = disk.index.view()?;
-    extent::visit_from(&*view, &Summary::read(&*view, ns)?, 1, |_| Ok(Continue(())))?;
-    Ok(crate::load(disk, ns, Default::default())?.tree.size())
+    let summary = Summary::read(&*view, ns)?;
+    extent::visit_from(&*view, &summary, 1, |_| Ok(Continue(())))?;
+    Reach::default().go_on((disk, &*view, &summary), &mut { usize::MAX }, drop)?;
+    Ok(Stored::read(&*view, summary, Default::default())?.tree.size())
 }
 
 impl Disk {

@@ -41,6 +41,12 @@ impl Node {
         crate::restore::backup::unapplied(&Range::new(prefix, &[]), &self.committees, &self.host)
     }
 
+    /// A backup is reading this namespace, so its trims are carried out a little later, as for a member that copies it.
+    pub fn hold_trims(&mut self, ns: keelway_format::NsId) {
+        let keelway_member::host::Host { upkeep, now, tuning, .. } = &mut self.host.member;
+        upkeep.copied.note_fetch(ns, now.elapsed, tuning);
+    }
+
     /// Recovers from `disk`, blocking while it reads.
     pub fn open(config: Config, disk: &Disk, entropy: [u8; 32], now: Now) -> Result<Self, StoreError> {
         let uptime = disk.files.uptime();

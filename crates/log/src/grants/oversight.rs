@@ -6,6 +6,7 @@
 
 use super::{Grant, Issuer, Keys, Record, trusted_until};
 use crate::{Policy, table::Row};
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Change, Grants, NsId, PublicKey, Role, Seq, Write};
 use std::collections::BTreeMap;
 
@@ -28,7 +29,7 @@ impl Policy {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Oversight {
     /// All that were ever made, in order.
     appointments: Vec<Grant>,
@@ -36,7 +37,7 @@ pub(super) struct Oversight {
 }
 
 /// One app's last appointment.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Office {
     appointment: u32,
     holders: Vec<Row>,

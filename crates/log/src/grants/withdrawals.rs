@@ -3,21 +3,23 @@
 //! A withdrawal takes grants out of their key's record, so no check of a writer or a reader looks here. It leaves two
 //! things: its number, which a later grant must show that it knew of, and the grants on which the key's own rest.
 
-use super::{Grant, Keys, Rank};
+use super::{Grant, Keys, Rank, lists};
 use crate::{Policy, table::Row};
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Action, Change, Invitation, NotYet, PublicKey, Role, Seq, Signers, Write};
 use keelway_marks::rule;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Withdrawals {
     keys: BTreeMap<PublicKey, Withdrawn>,
     /// The grants of a rank that each withdrawal ended, under its number.
+    #[borsh(serialize_with = "lists::save_all", deserialize_with = "lists::load_all")]
     bases: BTreeMap<(Row, Role, Seq), SmallVec<[Grant; 1]>>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 struct Withdrawn {
     /// The last withdrawal of each role, or 0.
     at: [Seq; Role::ALL.len()],

@@ -4,7 +4,7 @@
 use crate::room::*;
 use keelway_format::*;
 use keelway_log::audit::{AuditError, Report};
-use keelway_log::{ClosingBounds, ClosingState, Decision, Log, MayWrite, PolicyTrail};
+use keelway_log::{ClosingBounds, ClosingState, Decision, Folded, Log, MayWrite, PolicyTrail};
 use proptest::prelude::*;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng};
@@ -355,6 +355,17 @@ impl Story {
         assert_eq!(restored.policy().unwrap().closing_time(), room.policy().closing_time());
         assert_eq!(restored.head(room.time), room.log.head(room.time));
         self.assert_same_policy(&restored);
+
+        let (mut kept, mut stored) = (Folded::default(), Folded::default());
+        for entry in room.policy_entries() {
+            stored = decode(&encode(&stored)).unwrap();
+            [&mut kept, &mut stored].into_iter().for_each(|folded| folded.add(&entry));
+        }
+        assert_eq!(encode(&stored), encode(&kept));
+        let stored = Log::of(room.network(), room.ns(), room.log.tree().clone(), stored);
+        let stored = stored.with_data_time(last_data.map_or(room.time, |entry| entry.time));
+        assert_eq!(stored.head(room.time), room.log.head(room.time));
+        self.assert_same_policy(&stored);
 
         let mut bounds = ClosingBounds::new(&room.policy_entries(), &room.head().item, 0);
         let ends = [room.policy().closed_at(), room.policy().deleted_at()].into_iter().flatten();

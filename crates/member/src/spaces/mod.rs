@@ -89,7 +89,7 @@ enum State {
 pub struct Woken {
     pub committee: Prefix,
     pub ns: NsId,
-    /// Whether a large namespace has just been loaded, which the other members may yet have to do.
+    /// Whether a large namespace is being loaded or has just been, which the other members may yet have to do.
     pub(crate) large: bool,
 }
 
@@ -105,6 +105,8 @@ pub struct Spaces {
     /// The automatic IDs in memory, as each namespace was last counted.
     recent_ids: usize,
     pub woken: Vec<Woken>,
+    /// The namespaces whose policies have grown far past their stored sums.
+    pub(crate) unfolded: Vec<NsId>,
     /// Whether a leader's batch that says nothing of its invitations is of 0.2.0 or earlier.
     pub skipped_0_3: bool,
     /// The last [old use](keelway_format::Expiry) in each loaded namespace that has one, and when to tell the others.
@@ -144,7 +146,7 @@ impl Spaces {
                 self.lookups.push_back(Lookup {
                     ns,
                     token: self.tokens,
-                    what: Sought::Namespace(Bucket::of(time)),
+                    what: Sought::Namespace(Bucket::of(time), None),
                 });
             }
         }
@@ -215,10 +217,11 @@ impl Spaces {
             let Some(space) = self.spaces.get_mut(&ns) else { continue };
             let mut large = false;
             match (what, &mut space.state) {
-                (Found::Namespace(tip, is_lively, old_use), State::Loading { token: awaited })
+                (Found::Namespace(mut tip, is_lively, old_use), State::Loading { token: awaited })
                     if token == *awaited =>
                 {
                     self.old_uses.extend(old_use.map(|last| (ns, (last, now))));
+                    self.unfolded.extend(tip.take_refold(tuning).then_some(ns));
                     large = tip.weight() >= LARGE_WEIGHT;
                     let took = now.saturating_sub(space.warm_at).min(MAX_WARMING);
                     space.warm_at = if large { now + took } else { now };
@@ -231,6 +234,14 @@ impl Spaces {
                     }
                     space.indexed = tip.applied;
                     space.state = State::Awake(tip);
+                }
+                (Found::Part(what, is_first), State::Loading { token: awaited }) if token == *awaited => {
+                    mark("core.load_takes_steps");
+                    self.lookups.push_back(Lookup { ns, token, what });
+                    // The followers may need as long, so they are told to begin.
+                    let told = space.waiting.iter().filter(|_| is_first);
+                    self.woken.extend(told.map(|&committee| Woken { committee, ns, large: true }));
+                    continue;
                 }
                 (Found::Ids(found, forgotten_before), State::Awake(tip)) => {
                     tip.forgotten_before = tip.forgotten_before.max(forgotten_before);
@@ -250,9 +261,11 @@ impl Spaces {
     }
 
     /// A batch that grew this namespace has committed.
-    pub fn apply(&mut self, growth: &Growth) {
+    pub fn apply(&mut self, growth: &Growth, tuning: &Tuning) {
         let tip = self.tip(growth.ns).expect("a namespace stays awake while it has batches to apply");
         tip.apply(growth);
+        let is_due = tip.take_refold(tuning);
+        self.unfolded.extend(is_due.then_some(growth.ns));
     }
 
     /// Takes back what `committee`'s uncommitted batches did to the namespace.
@@ -421,10 +434,11 @@ mod tests {
         let [creation, trim] = [Action::Create(Box::new(first)), Action::change(Change::Trim { floor: 2 })]
             .map(|action| Body::new(ns, id, action).sign(&owner));
         let writes = std::iter::once(creation).chain(std::iter::repeat_n(trim, LARGE_WEIGHT));
-        let policy =
-            Vec::from_iter((1..).zip(writes).map(|(seq, write)| Entry { seq, time: Time(0), write }));
-        let mut tree = Frontier::default();
-        policy.iter().for_each(|entry| tree.push(entry.leaf()));
+        let (mut tree, mut policy) = (Frontier::default(), keelway_log::Folded::default());
+        for entry in (1..).zip(writes).map(|(seq, write)| Entry { seq, time: Time(0), write }) {
+            tree.push(entry.leaf());
+            policy.add(&entry);
+        }
         assert!(
             Tip::restore(network, ns, Stored { tree, policy, ..Stored::default() }).weight() >= LARGE_WEIGHT
         );

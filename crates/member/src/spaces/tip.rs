@@ -5,7 +5,7 @@ use crate::ids::Ids;
 use keelway_format::{
     Bucket, Era, Hash, Hashed, IdKey, Leaves, NsId, Prefix, Receipt, Refusal, Seq, Time, Verdict, item_leaves,
 };
-use keelway_log::{Decision, Known, Log, Savepoint};
+use keelway_log::{Decision, Folded, Known, Log, Savepoint};
 use keelway_marks::rule;
 use keelway_store::{Extent, Growth, Pos, Stored, TILE_LEVEL};
 use std::collections::VecDeque;
@@ -29,11 +29,13 @@ pub struct Tip {
     pub(crate) charges: Pending,
     /// The log as it was before each of their batches.
     savepoints: VecDeque<Savepoint>,
+    /// The bytes of its applied policy entries whose sums nobody has been asked to store.
+    pub(super) unfolded_bytes: u64,
 }
 
 impl Tip {
-    pub(super) fn restore(network: NsId, ns: NsId, stored: Stored) -> Self {
-        let log = Log::restore(network, ns, stored.tree, stored.policy).with_data_time(stored.data_time);
+    pub(super) fn restore(network: NsId, ns: NsId, stored: Stored<Folded>) -> Self {
+        let log = Log::of(network, ns, stored.tree, stored.policy).with_data_time(stored.data_time);
         Self {
             applied: log.size(),
             applied_time: stored.time.unwrap_or_default(),
@@ -43,6 +45,7 @@ impl Tip {
             writer: Prefix::default(),
             charges: Pending::default(),
             savepoints: VecDeque::new(),
+            unfolded_bytes: 0,
         }
     }
 
@@ -101,10 +104,19 @@ impl Tip {
     /// A batch that it has taken is committed.
     pub(super) fn apply(&mut self, growth: &Growth) {
         (self.applied, self.applied_time) = (growth.tree.size(), growth.extent.time);
+        self.unfolded_bytes +=
+            growth.policy.iter().map(|entry| entry.write.encoded_len() as u64).sum::<u64>();
         while self.savepoints.pop_front_if(|savepoint| savepoint.size() < self.applied).is_some() {}
         if self.savepoints.is_empty() {
             self.savepoints.shrink_to_fit();
         }
+    }
+
+    /// Whether to have its policy's sums stored again. It then counts afresh.
+    pub(crate) fn take_refold(&mut self, tuning: &crate::Tuning) -> bool {
+        let is_due = self.unfolded_bytes >= tuning.unfolded_bytes;
+        self.unfolded_bytes *= u64::from(!is_due);
+        is_due
     }
 
     /// Takes back the entries past `applied`. False if it cannot, since they have changed the policy.
@@ -201,7 +213,8 @@ mod tests {
             let write = Body::new(ns, WriteId::Auto { deadline: Time(0), nonce: seq }, action).sign(&owner);
             Entry { seq, time: Time(0), write }
         };
-        let policy = (1..).zip([creation, grant]).map(entry).collect();
+        let mut policy = Folded::default();
+        (1..).zip([creation, grant]).map(entry).for_each(|entry| policy.add(&entry));
         assert_eq!(Tip::restore(ns, ns, Stored { policy, ..Stored::default() }).weight(), 10_001);
     }
 }

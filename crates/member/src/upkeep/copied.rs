@@ -1,4 +1,4 @@
-//! Slows the trims of the namespaces that other members are copying from this node.
+//! Slows the trims of the namespaces that other members, or a backup, are copying from this node.
 //!
 //! A member needs several round trips to pass a gap. If the cleaner had gone on by then, the member would meet another
 //! gap, and so on for ever. So the cleaner carries out the first trim after a fetch, and holds the later ones for a while.
@@ -22,7 +22,7 @@ struct Hold {
 }
 
 impl Copied {
-    pub(crate) fn note_fetch(&mut self, ns: NsId, now: Duration, tuning: &Tuning) {
+    pub fn note_fetch(&mut self, ns: NsId, now: Duration, tuning: &Tuning) {
         let hold = self.0.entry(ns).or_insert(Hold { since: now, until: now, floor: None });
         hold.until = (now + tuning.retain_every).min(hold.since + ROUNDS_PER_HOLD * tuning.retain_every);
     }

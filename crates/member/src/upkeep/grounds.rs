@@ -6,16 +6,18 @@
 //! They count the bytes of changes too, as floors that 0.5.0 and earlier agreed did.
 
 use super::changes;
+use super::floors::Given;
 use crate::messages::copies::Leave;
+use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Change, Entry, NsId, Retention, Seq, Time};
 use keelway_marks::rule;
 use keelway_recover::leave::{Gathering, Rights};
-use keelway_store::{self as store, Disk, StoreError};
+use keelway_store::{self as store, Disk, Fold, Folding, Slot, StoreError};
 
 /// How far the stamp of a floor's batch may be behind the time for which the floor was worked out.
 pub(crate) const STAMP_LAG_MS: u64 = 5_000;
-/// One answer ends once this many policy entries have been read for it.
-const READ_PER_ANSWER: usize = 1 << 16;
+/// One answer ends once this many bytes of policy entries have been read for it.
+const READ_PER_ANSWER: u64 = 8 << 20;
 /// It takes no second leave that would bring its entries past this size.
 const BYTES_PER_ANSWER: usize = 1 << 20;
 
@@ -44,8 +46,8 @@ pub struct Unapplied {
     pub bytes: u64,
 }
 
-#[derive(Default)]
-struct History {
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct History {
     retention: Retention,
     trimmed: Seq,
     aged: Time,
@@ -84,15 +86,36 @@ impl History {
     }
 }
 
-/// Passes on each policy entry that this disk has of the namespace, in order, and returns their number.
-fn read_policy(disk: &Disk, ns: NsId, mut take: impl FnMut(Entry)) -> Result<usize, StoreError> {
-    let (mut read, mut from) = (0, Some(1));
-    while let Some(first) = from {
-        let (entries, more) = store::read_policy(disk, ns, first, Seq::MAX)?;
-        (from, read) = (entries.last().filter(|_| more).map(|last| last.seq + 1), read + entries.len());
-        entries.into_iter().for_each(&mut take);
+impl Fold for History {
+    const SLOT: Option<Slot> = Some(Slot::Retention);
+
+    fn new(_: NsId) -> Self {
+        Self::default()
     }
-    Ok(read)
+
+    fn add(&mut self, entry: Entry) {
+        self.fold(&entry);
+    }
+}
+
+/// What a policy holds for a leave: the entries that make one, and the rights by which another's is judged.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Evidence {
+    gathering: Gathering,
+    rights: Rights,
+}
+
+impl Fold for Evidence {
+    const SLOT: Option<Slot> = Some(Slot::Leave);
+
+    fn new(ns: NsId) -> Self {
+        Self { gathering: Gathering::default(), rights: Rights::new(ns) }
+    }
+
+    fn add(&mut self, entry: Entry) {
+        self.rights.learn(&entry);
+        self.gathering.add(entry);
+    }
 }
 
 /// This disk's leave for what it has dropped of the first few namespaces. That of the first may be only a part.
@@ -104,8 +127,9 @@ pub(crate) fn leave(
 ) -> Result<Vec<Leave>, StoreError> {
     let (mut all, mut read, mut sent) = (Vec::new(), 0, 0);
     for (ns, Unapplied { changes, bytes }) in namespaces {
-        let mut gathering = Gathering::default();
-        read += read_policy(disk, ns, |entry| gathering.add(entry))?;
+        let own = Folding::<Evidence>::of_all(disk, ns)?;
+        read += own.unstored_bytes();
+        let mut gathering = own.sum.gathering;
         changes.into_iter().for_each(|entry| gathering.add(entry));
         // A recovery may have lost the trim that this disk's floor rests on.
         let mut entries = gathering.join(store::kept_leave(disk, ns)?);
@@ -131,13 +155,9 @@ pub(crate) fn leave(
 pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(NsId, Grounds)>, StoreError> {
     let mut all = Vec::new();
     for Leave { ns, entries, bytes } in leave {
-        let (mut last, mut rights) = (store::size(disk, ns)?, Rights::new(ns));
-        let (mut history, mut own, mut later) = (History::default(), Gathering::default(), Vec::new());
-        read_policy(disk, ns, |entry| {
-            rights.learn(&entry);
-            history.fold(&entry);
-            own.add(entry);
-        })?;
+        let (mut last, mut later) = (store::size(disk, ns)?, Vec::new());
+        let Evidence { gathering: own, mut rights } = Folding::of_all(disk, ns)?.sum;
+        let mut history: History = Folding::of_all(disk, ns)?.sum;
         for entry in entries {
             if last < entry.seq && (rights.admit(&entry) || !rule("core.leave_is_signed")) {
                 last = entry.seq;
@@ -155,8 +175,15 @@ pub(crate) fn check(disk: &Disk, leave: Vec<Leave>, now: Time) -> Result<Vec<(Ns
 
 /// `floor`, or as much of it as this disk's copy of the namespace explains at the log time `now`.
 pub(crate) fn explained(disk: &Disk, ns: NsId, floor: Seq, now: Time) -> Result<Seq, StoreError> {
-    let mut history = History::default();
-    read_policy(disk, ns, |entry| history.fold(&entry))?;
+    explained_by(Folding::of_all(disk, ns)?.sum, disk, (ns, floor, now))
+}
+
+/// The same, if `history` is that of all its policy entries.
+pub(super) fn explained_by(
+    history: History,
+    disk: &Disk,
+    (ns, floor, now): Given,
+) -> Result<Seq, StoreError> {
     let History { trimmed, aged, sized, .. } = history.at(now);
     let most = store::highest_floor(disk, ns, floor, |extent, bytes_after| match sized {
         _ if extent.time < aged => extent.last() + 1,

@@ -7,7 +7,7 @@
 use super::changes;
 use crate::host::Host;
 use crate::messages::record::Row;
-use keelway_format::{Bucket, Change, Entry, NsId, Prefix, Seq, Time, Write};
+use keelway_format::{Change, Entry, NsId, Prefix, Seq, Time, Write};
 use keelway_log::Policy;
 use keelway_marks::rule;
 use keelway_roster::version::{FIRST, founded_at};
@@ -84,15 +84,20 @@ fn mend_policy(disk: &Disk, ns: NsId, lost: Vec<Entry>) -> Result<(), StoreError
     if lost.is_empty() {
         return Ok(());
     }
-    let mut entries = [lost.clone(), store::load(disk, ns, Bucket::default())?.policy].concat();
-    entries.sort_by_key(|entry| entry.seq);
-    entries.dedup_by_key(|entry| entry.seq);
-    let (mut policy, mut needless) = (None::<Box<Policy>>, Vec::new());
-    for Entry { seq, write, .. } in &entries {
-        if write.is_redemption() && policy.as_ref().is_some_and(|policy| !policy.is_first_use(write)) {
-            needless.push(*seq);
-        } else {
-            Policy::fold(&mut policy, write, *seq);
+    let (mut policy, mut needless, mut from) = (None::<Box<Policy>>, Vec::new(), Some(1));
+    while let Some(first) = from {
+        let (page, more) = store::read_policy(disk, ns, first, Seq::MAX)?;
+        from = page.last().filter(|_| more).map(|last| last.seq + 1);
+        let is_in_page = |entry: &&Entry| (first..from.unwrap_or(Seq::MAX)).contains(&entry.seq);
+        let mut entries = Vec::from_iter(lost.iter().filter(is_in_page).chain(&page));
+        entries.sort_by_key(|entry| entry.seq);
+        entries.dedup_by_key(|entry| entry.seq);
+        for Entry { seq, write, .. } in entries {
+            if write.is_redemption() && policy.as_ref().is_some_and(|policy| !policy.is_first_use(write)) {
+                needless.push(*seq);
+            } else {
+                Policy::fold(&mut policy, write, *seq);
+            }
         }
     }
     store::restore_old_uses(disk, ns, lost, &needless)

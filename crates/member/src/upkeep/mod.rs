@@ -2,8 +2,8 @@
 //! retention or moved away, looks for rot, and watches the free space.
 //!
 //! One small chore runs at a time, between the index's updates, and beside it one look for what is past a retention.
-//! None is due on an idle node but
-//! retention, where a namespace has asked for it, and a daily scrub.
+//! The kinds of chore take turns, so none waits for another's backlog. None is due on an idle node but retention, where
+//! a namespace has asked for it, and a daily scrub.
 
 mod copied;
 mod erasure;
@@ -11,6 +11,7 @@ mod floors;
 pub(crate) mod grounds;
 mod inherited;
 mod ranges;
+mod refolds;
 mod retention;
 mod withheld;
 
@@ -30,7 +31,7 @@ use crate::{Leftovers, Tuning};
 use keelway_format::{Change, Entry, NsId, Prefix, Retention, Seq, Setting, Time};
 use keelway_marks::{mark, rule};
 use keelway_store::{
-    self as store, Cleaner, ClockNote, Disk, Expiry, Pos, Removal, Scrubber, StoreError, Uptime,
+    self as store, Cleaner, ClockNote, Disk, Expiry, Pos, Refold, Removal, Scrubber, StoreError, Uptime,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -60,7 +61,8 @@ pub enum Chore {
     Clean(Cleaner, Pos, bool),
     /// With another member's old uses of invitations.
     Mend(NsId, Vec<Entry>),
-    CheckFloors(Vec<floors::Given>),
+    CheckFloors(floors::Check),
+    Refold(Refold),
     Refunds,
     Scrub(Scrubber),
     Measure,
@@ -74,7 +76,8 @@ pub enum Finished {
     Floors(Vec<(NsId, Retention, Time, Expiry)>, u64),
     Cleaned { cleaner: Cleaner, more: bool, free_bytes: u64, needs_tending: bool },
     Mended(NsId),
-    CheckedFloors(Vec<(NsId, Seq, Seq)>),
+    CheckedFloors(Vec<(NsId, Seq, Seq)>, floors::Check),
+    Refolded { rest: Option<Refold>, has_written: bool, needs_tending: bool },
     Refunds(Vec<(keelway_format::PublicKey, store::Refund)>),
     Scrubbed(Scrubber, bool),
     FreeBytes(u64),
@@ -86,6 +89,7 @@ impl Chore {
     /// Whether it changes the index, and so must not run beside an update.
     pub fn writes(&self) -> bool {
         matches!(self, Self::Forget { .. } | Self::Clear(_) | Self::Clean(..) | Self::Mend(..))
+            || matches!(self, Self::Refold(step) if step.writes())
     }
 
     pub fn run(self, disk: &Disk) -> Result<Finished, StoreError> {
@@ -118,7 +122,11 @@ impl Chore {
             Self::Mend(ns, entries) => {
                 inherited::take_old_uses(disk, ns, entries).map(|()| Finished::Mended(ns))?
             }
-            Self::CheckFloors(given) => Finished::CheckedFloors(floors::check(disk, given)?),
+            Self::CheckFloors(mut check) => Finished::CheckedFloors(check.run(disk)?, check),
+            Self::Refold(step) => {
+                let (has_written, rest) = (step.writes(), step.step(disk)?);
+                Finished::Refolded { rest, has_written, needs_tending: disk.index.needs_tending() }
+            }
             Self::Refunds => Finished::Refunds(store::refunds(disk)?),
             Self::Measure => Finished::FreeBytes(disk.files.free_bytes()?),
             Self::Note(note) => note.leave(disk).map(|()| Finished::Noted(note, disk.files.uptime()))?,
@@ -129,6 +137,8 @@ impl Chore {
 #[derive(Default)]
 pub struct Upkeep {
     busy: bool,
+    /// The kind of chore that is asked first.
+    turn: usize,
     /// No chore starts before this, and one may be waiting to.
     resume_at: Option<Duration>,
     /// The committees that this node has left: the epoch that records it, and how far forgetting has got.
@@ -141,6 +151,7 @@ pub struct Upkeep {
     pub retention: Retentions,
     pub withheld: Withholdings,
     unchecked: floors::Unchecked,
+    refolds: refolds::Refolds,
     /// Old uses of invitations that a policy lacks, with the epoch at which the index holds their entries.
     pub(crate) mends: BTreeMap<NsId, (u64, Vec<Entry>)>,
     cleaner: Cleaner,
@@ -210,7 +221,7 @@ impl Upkeep {
         gone.iter().for_each(|ns| self.withheld.forget(*ns, storage));
         if rule("core.trims_go_with_their_namespace") {
             let gone = BTreeSet::from_iter(gone);
-            self.unchecked.retain(|(_, (ns, ..))| !gone.contains(ns));
+            self.unchecked.forget(&gone);
             storage.drop_trims(&gone);
         }
     }
@@ -308,11 +319,15 @@ pub fn keep_setter(setters: &mut Vec<Entry>, entry: &Entry) {
     }
 }
 
-/// Starts the chore that is most due, if any is.
+/// Starts the next chore, if any is due.
 pub fn dispatch(committees: &mut Committees, leftovers: &impl Leftovers, host: &mut Host) {
     let now = host.now.elapsed;
     if let Some(look) = retain(committees, host) {
         host.out.job(Work::Chore(look));
+    }
+    for ns in host.spaces.unfolded.drain(..) {
+        host.storage.touch();
+        host.upkeep.refolds.add(ns, host.storage.next_epoch());
     }
     if host.upkeep.busy || host.upkeep.resume_at.is_some_and(|at| now < at) {
         return;
@@ -327,20 +342,35 @@ pub fn dispatch(committees: &mut Committees, leftovers: &impl Leftovers, host: &
     }
     let Some(chore) = (host.clocks.note().map(Chore::Note))
         .or_else(|| measure(host))
-        .or_else(|| strays::seek(committees, host))
-        .or_else(|| host.apps.take_refunds_due(host.storage.indexed).then_some(Chore::Refunds))
-        .or_else(|| mend(host))
-        .or_else(|| host.upkeep.floors_to_check(host.storage.indexed).map(Chore::CheckFloors))
-        .or_else(|| ranges::next_to_forget(leftovers, host).map(Chore::Clear))
-        .or_else(|| forget(committees, leftovers, host))
-        .or_else(|| clean(committees, host))
-        .or_else(|| (host.upkeep.scrub_at <= now).then(|| Chore::Scrub(host.upkeep.scrubber.clone())))
+        .or_else(|| next_in_turn(committees, leftovers, host))
     else {
         return;
     };
     host.upkeep.busy = true;
     host.storage.lent = chore.writes();
     host.out.job(Work::Chore(chore));
+}
+
+fn next_in_turn(committees: &Committees, leftovers: &impl Leftovers, host: &mut Host) -> Option<Chore> {
+    type Kind<'a> = &'a dyn Fn(&mut Host) -> Option<Chore>;
+    let kinds: [Kind; 9] = [
+        &|host| strays::seek(committees, host),
+        &|host| host.apps.take_refunds_due(host.storage.indexed).then_some(Chore::Refunds),
+        &mend,
+        &|host| host.upkeep.unchecked.next(host.storage.indexed).map(Chore::CheckFloors),
+        &|host| ranges::next_to_forget(leftovers, host).map(Chore::Clear),
+        &|host| forget(committees, leftovers, host),
+        &|host| clean(committees, host),
+        &|host| refolds::next(host).map(Chore::Refold),
+        &|host| {
+            (host.upkeep.scrub_at <= host.now.elapsed).then(|| Chore::Scrub(host.upkeep.scrubber.clone()))
+        },
+    ];
+    let first = if rule("core.chores_take_turns") { host.upkeep.turn } else { 0 };
+    let (turn, chore) =
+        (first..first + kinds.len()).find_map(|at| Some((at, kinds[at % kinds.len()](host)?)))?;
+    host.upkeep.turn = (turn + 1) % kinds.len();
+    Some(chore)
 }
 
 pub fn deadline(host: &Host) -> Option<Duration> {
@@ -452,14 +482,20 @@ pub fn finished(finished: Finished, committees: &mut Committees, host: &mut Host
     }
     match finished {
         Finished::Forgot { committee, gone, next } => {
-            apps.expect_refunds();
-            upkeep.forgot(gone, storage);
-            if let Some(next) = next {
+            let is_first =
+                upkeep.left.get(&committee).is_some_and(|(_, from)| from == committee.ids().start());
+            // Every start looks again under each seat that the node has ever left.
+            if is_first && gone.is_empty() && next.is_none() {
+                upkeep.left.remove(&committee);
+                upkeep.resume_at = None;
+            } else if let Some(next) = next {
                 upkeep.left.entry(committee).and_modify(|(_, from)| *from = next);
             } else {
                 upkeep.left.remove(&committee);
                 upkeep.clean_after.insert(storage.sync());
             }
+            apps.expect_refunds();
+            upkeep.forgot(gone, storage);
         }
         Finished::Floors(floors, epoch) => {
             // Looking writes nothing, so the round goes on at once unless it adds to the log.
@@ -497,11 +533,19 @@ pub fn finished(finished: Finished, committees: &mut Committees, host: &mut Host
         }
         Finished::Mended(ns) => {
             mark("core.old_uses_taken");
+            upkeep.refolds.abandon();
             committees.visit(|replica| replica.check_again(ns, host));
             host.spaces.reload(ns, host.now.elapsed);
         }
         Finished::Cleared(forgot) => ranges::on_forgot(forgot, host),
-        Finished::CheckedFloors(checked) => {
+        Finished::Refolded { rest, has_written, needs_tending } => {
+            rest.into_iter().for_each(|rest| upkeep.refolds.go_on_with(rest));
+            storage.needs_tending |= needs_tending;
+            // A checkpoint follows the next update.
+            if has_written { storage.touch() } else { upkeep.resume_at = None }
+        }
+        Finished::CheckedFloors(checked, rest) => {
+            upkeep.unchecked.go_on_with(rest);
             upkeep.floors_checked(checked, storage);
             upkeep.resume_at = None;
         }

@@ -8,8 +8,9 @@ use crate::frames::FrameWriter;
 use crate::holdings::{Holding, Local, Range};
 use crate::unapplied::Unapplied;
 use keelway_format::{Directory, Entry, NsId, Prefix, PublicKey, Seq, Statement, Ticket, Time, limits};
+use keelway_log::Folded;
 use keelway_marks::mark;
-use keelway_store::{self as store, Disk, Remains, RemainsCursor, StoreError};
+use keelway_store::{self as store, Disk, Folding, Remains, RemainsCursor, StoreError};
 use std::collections::{BTreeSet, VecDeque};
 
 /// How often one namespace may start again. Each try is lost only to a trim that passes the entry being read.
@@ -46,6 +47,8 @@ pub struct Backup {
     /// How many of its entries the remains in the file stand for.
     trimmed: Seq,
     tries: u32,
+    /// Its policy, as far as the last try has read it, unless this is the first.
+    policy: Option<Folding<Folded>>,
     has_ended: bool,
 }
 
@@ -92,6 +95,7 @@ impl Backup {
             later: VecDeque::new(),
             trimmed: 0,
             tries: 0,
+            policy: None,
             has_ended: false,
         }
     }
@@ -101,13 +105,23 @@ impl Backup {
         self.preface.push_back(Record::Stopped(ending));
     }
 
-    /// The file's next bytes, about a mebibyte of them, or None once it is whole. It blocks while it reads.
+    /// The namespace that it is reading, if a trim has overtaken it there. The node should hold its further trims.
+    pub fn overtaken(&self) -> Option<NsId> {
+        self.listed.front().copied().filter(|_| self.tries > 0)
+    }
+
+    /// The file's next bytes, or None once it is whole. They are about a mebibyte, or fewer if a trim has just
+    /// overtaken it. It blocks while it reads.
     pub fn next(&mut self, disk: &Disk) -> Result<Option<Vec<u8>>, StoreError> {
         while !self.has_ended && !self.file.is_full() {
             if let Some(record) = self.preface.pop_front() {
                 self.file.put(&record);
             } else if let Some(&ns) = self.listed.front() {
+                let tries = self.tries;
                 self.go_on(&self.unapplied.disk_for(ns, disk), ns)?;
+                if tries < self.tries {
+                    return Ok(Some(self.file.take()));
+                }
             } else if let Some(from) = self.list_from {
                 self.list(disk, from)?;
             } else {
@@ -172,7 +186,7 @@ impl Backup {
                 Ok(stage)
             }
             _ => {
-                (_, self.trimmed, self.tries) = (self.listed.pop_front(), 0, 0);
+                (_, self.trimmed, self.tries, self.policy) = (self.listed.pop_front(), 0, 0, None);
                 Ok(Stage::Claim)
             }
         };
@@ -193,6 +207,12 @@ impl Backup {
 
     /// Reads what may only grow in the order of its size: the trimmed entries and the head before the tree.
     fn claim(&mut self, disk: &Disk, ns: NsId, has_remains: bool) -> Result<Stage, StoreError> {
+        let mut read = Folding::new(ns);
+        if self.tries > 0 {
+            let kept = self.policy.get_or_insert(read);
+            unless_damaged(kept.go_on(disk, &mut { usize::MAX }).map(Some))?;
+            read = kept.clone();
+        }
         let first = match store::read_runs(disk, ns, 1, 0, 1) {
             Err(StoreError::Trimmed { floor }) => floor,
             other => other.map(|_| 1)?,
@@ -205,7 +225,7 @@ impl Backup {
         }
         let floor = store::trim_floor(disk, ns)?;
         let head = unless_damaged(store::certified_head(disk, ns))?;
-        let local = Local::read((disk, &self.unapplied), ns)?;
+        let local = Local::of((disk, &self.unapplied), ns, read)?;
         let (Holding { size, root, resumed, .. }, policy) = (local.holding(), local.log.policy());
         let floor = floor.min(size + 1);
         let is_damaged = local.is_damaged || !has_remains;

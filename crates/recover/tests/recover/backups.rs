@@ -85,7 +85,10 @@ fn a_namespace_starts_again_if_a_trim_overtakes_the_backup() {
     let start = backup.next(&holder.disk).unwrap().unwrap();
     holder.take(&history, 42);
     holder.trim(history.ns(), 30);
-    let file = [start, holder.finish(backup)].concat();
+    assert_eq!(backup.overtaken(), None);
+    let lost_try = backup.next(&holder.disk).unwrap().unwrap();
+    assert_eq!(backup.overtaken(), Some(history.ns()), "the node hears of it before the next try");
+    let file = [start, lost_try, holder.finish(backup)].concat();
     assert_eq!(counts(&file), [1, 13, 0, 0]);
     assert_eq!(export(&file, history.ns()).unwrap(), (30, 42, 0));
 }

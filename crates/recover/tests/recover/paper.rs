@@ -165,7 +165,7 @@ impl Holder {
         self.update(Update { removals: vec![Removal::Trim { ns, floor }], ..Update::default() });
         for now in [Time(0), Time(1 << 50)] {
             let mut cleaner = Cleaner::default();
-            cleaner.log_times.0.push((Prefix::default(), now));
+            cleaner.log_times.0.insert(Prefix::default(), now);
             while cleaner.step(&self.disk, Pos(u64::MAX)).unwrap() {}
         }
     }

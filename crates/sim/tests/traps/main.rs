@@ -47,6 +47,7 @@ mod leaps;
 mod leaves;
 mod level;
 mod lone_writes;
+mod long_policies;
 mod members;
 mod moves;
 mod new_keys;

@@ -4,6 +4,7 @@ mod atomic;
 mod cleaning;
 mod crashes;
 mod false_rows;
+mod folds;
 mod namespaces;
 mod restarts;
 mod tree;

@@ -370,3 +370,27 @@ fn a_sweep_forgets_only_the_automatic_ids_of_trimmed_entries_and_only_in_time() 
         assert!(usage(&store.disk).unwrap().segments.iter().all(|segment| segment.live_bytes == 0));
     }
 }
+
+#[test]
+fn one_step_sweeps_the_ids_of_many_namespaces_and_none_looks_again_at_those_that_are_not_due() {
+    let disk = Memory::with_segment_bytes(2 << 20).disk();
+    let (mut journal, mut twins) = (start(&disk), Vec::from_iter((0..=255).map(Twin::new)));
+    let growths = twins.iter_mut().map(|twin| twin.grow(&mut journal, 6, 1)).collect();
+    file(&disk, &mut journal, Update { growths, ..Update::default() });
+    let removals = twins.iter().map(|twin| Removal::Trim { ns: twin.ns, floor: 6 }).collect();
+    file(&disk, &mut journal, Update { removals, ..Update::default() });
+    let mut cleaner = Cleaner::default();
+    let mut steps_at = |times: &[(Prefix, u64)]| {
+        cleaner.log_times.0 = times.iter().map(|(committee, ms)| (*committee, Time(*ms))).collect();
+        (1..10_000).find(|_| !cleaner.step(&disk, Pos(0)).unwrap()).unwrap()
+    };
+    let swept = || twins.iter().filter(|twin| forgotten(&disk, twin.ns).unwrap().through == 5).count();
+    steps_at(&[(Prefix::default(), 0)]);
+
+    let late = 2 * limits::TRIMMED_IDS_KEPT_MS;
+    let one_is_quiet = [(Prefix::default(), late), (Prefix::nth(1, 1), 0)];
+    assert!(steps_at(&one_is_quiet) <= 16);
+    assert_eq!((swept(), steps_at(&one_is_quiet)), (128, 1));
+    assert!(steps_at(&[(Prefix::default(), late), (Prefix::nth(1, 1), late)]) <= 16);
+    assert_eq!(swept(), 256);
+}
