@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A walk starts when it would free a segment's worth, and one byte for this many in use,
 const LIVE_BYTES_PER_FREED: u64 = 16;
-/// or else this share of the free space, if that is no less than the same share of a segment.
+/// or else this share of the free space above the reserve, if that is no less than the same share of a segment.
 const FREE_BYTES_PER_FREED: u64 = 8;
 /// A segment is worth emptying if this share of it is unused,
 const SPARSE_SHARE: u64 = 2;
@@ -101,7 +101,7 @@ fn segments(disk: &Disk, view: &dyn View) -> Result<Vec<SegmentUsage>> {
 /// Holds only progress, so a new one may take over at any time.
 #[derive(Clone, Debug, Default)]
 pub struct Cleaner {
-    /// With less free space than this, it also empties segments that are mostly in use.
+    /// Twice the node's reserve. With less free space than this, it also empties segments that are mostly in use.
     pub wanted_bytes: u64,
     /// Whether trims leave [`crate::refunds`].
     pub notes_refunds: bool,
@@ -157,6 +157,11 @@ impl Cleaner {
 
     pub fn is_erasing(&self) -> bool {
         self.wants_erasure || self.pass.is_some()
+    }
+
+    /// What the node keeps free, and refuses data for.
+    fn reserve_bytes(&self) -> u64 {
+        self.wanted_bytes / 2
     }
 
     fn erase(&mut self, disk: &Disk, pinned: Pos) -> Result<()> {
@@ -246,7 +251,8 @@ impl Cleaner {
             let segment_bytes = u64::from(disk.files.segment_bytes());
             let mut worth_bytes = (live_bytes / LIVE_BYTES_PER_FREED).max(segment_bytes);
             if rule("store.full_disks_take_small_gains") {
-                worth_bytes = worth_bytes.min(free_bytes.max(segment_bytes) / FREE_BYTES_PER_FREED);
+                let usable_bytes = free_bytes.saturating_sub(self.reserve_bytes());
+                worth_bytes = worth_bytes.min(usable_bytes.max(segment_bytes) / FREE_BYTES_PER_FREED);
             }
             let sparse = Vec::from_iter(segments.iter().copied().filter(is_sparse));
             let gain_bytes: u64 =
@@ -254,8 +260,8 @@ impl Cleaner {
             let walk = if gain_bytes >= worth_bytes {
                 Walk::over(sparse, room_bytes(disk)?)
             } else {
-                // It frees little, and so must leave the node's reserve, which is half of the wanted room.
-                let above_reserve = spare_bytes(&*disk.files)?.saturating_sub(self.wanted_bytes / 2);
+                // It frees little, and so must leave the node's reserve.
+                let above_reserve = spare_bytes(&*disk.files)?.saturating_sub(self.reserve_bytes());
                 segments.retain(|usage| unlisted.has(usage.segment));
                 Walk::over(segments.clone(), room_bytes(disk)?.min(above_reserve))
             };

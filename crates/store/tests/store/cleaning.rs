@@ -112,6 +112,22 @@ fn a_full_disk_gets_back_less_than_a_sixteenth() {
 }
 
 #[test]
+fn a_disk_that_is_down_to_its_reserve_gets_back_less_than_a_segment() {
+    let mut store = Store::new();
+    store.mix(2, 8);
+    store.mix(40, 0);
+    store.forget_scratch();
+    store.leave_free(16 * SEGMENT);
+    for (reserve_bytes, is_freed) in [(0, false), (16 * SEGMENT + 1, true)] {
+        let mut cleaner = Cleaner::default();
+        cleaner.wanted_bytes = 2 * reserve_bytes;
+        let before = store.free_bytes();
+        while store.step(&mut cleaner).unwrap() {}
+        assert_eq!(store.free_bytes() > before + SEGMENT / 4, is_freed, "{before} {}", store.free_bytes());
+    }
+}
+
+#[test]
 fn a_disk_that_is_short_of_room_gets_back_a_third_of_each_segment() {
     let mut store = Store::new();
     store.mix(100, 4);
