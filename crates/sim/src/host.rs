@@ -28,7 +28,7 @@ pub struct Host {
     pub flush: Duration,
     pub processors: Processors,
     /// The disk has a fault, so the node may rightly stop.
-    pub(crate) may_stop: bool,
+    pub may_stop: bool,
     /// The disk has lost or changed what was flushed, so nobody may vouch for it.
     pub(crate) is_damaged: bool,
     /// Its files have been put back one by one, which the next start can tell.

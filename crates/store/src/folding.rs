@@ -9,7 +9,7 @@
 use crate::namespace::policy;
 use crate::rows::{self, Key, Kind, Shelf, go_on_if};
 use crate::summary::Summary;
-use crate::{Disk, Result, StoreError, Stored, View, extent};
+use crate::{Disk, Result, StoreError, Stored, View, extent, heads};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::limits::PAGE_BYTES;
 use keelway_format::{Bucket, Entry, NsId, Seq, decode};
@@ -204,20 +204,28 @@ impl<F: Fold> Folding<F> {
     }
 
     /// The same, and once it has them all, the rest of the namespace at that moment. Its horizon is no earlier than
-    /// `horizon`.
+    /// `horizon`. It fails if the index has lost the namespace's own row.
     pub fn load(&mut self, disk: &Disk, horizon: Bucket, budget: &mut usize) -> Result<Option<Stored<()>>> {
-        self.load_if(disk, horizon, budget, |_| true)
+        let ns = self.ns;
+        self.load_if(disk, horizon, budget, |view, summary| {
+            heads::check_size(view, ns, summary.tree.size()).map(|()| true)
+        })
     }
 
-    /// The same in one step, however long that takes.
+    /// The same in one step, however long that takes. It takes whatever row there is.
     pub fn load_all(mut self, disk: &Disk, horizon: Bucket) -> Result<Stored<F>> {
-        let stored = self.load(disk, horizon, &mut { usize::MAX })?.expect("no policy is that long");
+        let stored = self
+            .load_if(disk, horizon, &mut { usize::MAX }, |_, _| Ok(true))?
+            .expect("no policy is that long");
         Ok(stored.with(self.sum))
     }
 
     /// As [`Folding::load`], or None if that would read more than a few entries.
     pub fn load_if_short(&mut self, disk: &Disk, horizon: Bucket) -> Result<Option<Stored<()>>> {
-        self.load_if(disk, horizon, &mut { usize::MAX }, |summary| summary.listed_policy().is_some())
+        let ns = self.ns;
+        self.load_if(disk, horizon, &mut { usize::MAX }, |view, summary| {
+            heads::check_size(view, ns, summary.tree.size()).map(|()| summary.listed_policy().is_some())
+        })
     }
 
     fn load_if(
@@ -225,11 +233,11 @@ impl<F: Fold> Folding<F> {
         disk: &Disk,
         horizon: Bucket,
         budget: &mut usize,
-        is_wanted: impl Fn(&Summary) -> bool,
+        is_wanted: impl Fn(&dyn View, &Summary) -> Result<bool>,
     ) -> Result<Option<Stored<()>>> {
         extent::with_view(disk, |view| {
             let summary = Summary::read(view, self.ns)?;
-            let is_whole = is_wanted(&summary) && self.go_on_in(disk, view, &summary, budget)?;
+            let is_whole = is_wanted(view, &summary)? && self.go_on_in(disk, view, &summary, budget)?;
             is_whole.then(|| Stored::read(view, summary, horizon)).transpose()
         })
     }

@@ -71,6 +71,21 @@ fn read(view: &dyn View, ns: NsId) -> Result<Option<Certified<Head>>> {
     Ok(Some(Certified { item, position, proof, certificate: Arc::new(certificate) }))
 }
 
+/// Fails if the index says that the namespace has `size` entries, and holds a head of more.
+///
+/// A head is filed only once its entries are, and goes only with them. So one of the two rows is then lost or stale,
+/// and the node must not call the namespace absent or give its numbers again.
+pub(crate) fn check_size(view: &dyn View, ns: NsId, size: Seq) -> Result<()> {
+    let certified = view.get(&Key::head(ns).0)?.as_deref().map(peek).transpose()?.map_or(0, |(size, _)| size);
+    if certified <= size || !keelway_marks::rule("store.heads_show_lost_namespaces") {
+        return Ok(());
+    }
+    Err(StoreError::Damaged(format!(
+        "the index has lost entries {} to {certified} of namespace {ns}",
+        size + 1
+    )))
+}
+
 /// Where a copied part of a namespace ends, and what ties that to a longer history.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct End {

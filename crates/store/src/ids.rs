@@ -4,6 +4,7 @@
 //! are too many for that, and seldom asked for. So an update sorts those of one bucket into a list in
 //! the annex, where it is written once, and a row holds only the list's pages and its filter.
 
+use crate::census::Census;
 use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
 use crate::varint::Varint;
@@ -29,7 +30,7 @@ pub(crate) fn row_key(shelf: Shelf, id: &IdKey) -> Key {
     }
 }
 
-fn seen_in(row: &[u8]) -> Result<Seen> {
+pub(crate) fn seen_in(row: &[u8]) -> Result<Seen> {
     let (Varint(seq), content) = decode(row)?;
     Ok(Seen { seq, content })
 }
@@ -48,9 +49,12 @@ pub(crate) fn put_rows(step: &mut Step, shelf: Shelf, ids: &[(IdKey, Seen)]) {
 }
 
 /// Moves the summary's IDs to its shelf.
-pub(crate) fn shelve(step: &mut Step, summary: &mut Summary, shelf: Shelf) {
+pub(crate) fn shelve(step: &mut Step, summary: &mut Summary, shelf: Shelf) -> Result<()> {
     let mut ids = std::mem::take(&mut summary.ids);
     ids.sort_unstable_by_key(|(key, _)| (key.bucket, u128::from_be_bytes(key.fingerprint.0)));
+    if let named @ [_, ..] = &ids[..ids.partition_point(|(key, _)| key.bucket.is_none())] {
+        Census::add(step, shelf, named)?;
+    }
     let may_annex = ids.len() >= ANNEX_IDS;
     for ids in ids.chunk_by(|a, b| a.0.bucket == b.0.bucket).flat_map(|ids| ids.chunks(IDS_PER_LIST)) {
         let after = Bucket(ids[0].0.bucket.map_or(0, |bucket| bucket.0.saturating_add(1)));
@@ -67,6 +71,7 @@ pub(crate) fn shelve(step: &mut Step, summary: &mut Summary, shelf: Shelf) {
         let row = list_row(list.into(), |page, bytes| step.annex(page, bytes));
         step.put(Key::shelf(shelf, Kind::Annexed).number(bucket.0).bytes(serial.as_flattened()), &row);
     }
+    Ok(())
 }
 
 /// The row for a sorted list, whose pages `place` must each give a place. A page's `first` is the

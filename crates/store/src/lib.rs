@@ -14,6 +14,7 @@
 //! - Every byte that is read back is checked: the index's by its [`Tree`], and entries by the index.
 
 mod annex;
+mod census;
 mod cleaner;
 mod disk;
 mod erasure;

@@ -4,12 +4,13 @@
 //! once, but they count only when the last has moved the namespace's size past them. So a copy may
 //! be abandoned at any point, and begun again from any node.
 
+use crate::census::Census;
 use crate::rows::{self, Key, Kind, Shelf, Step, go_on_if};
 use crate::summary::Summary;
 use crate::{Disk, Forgotten, ID_BYTES, Removal, Result, StoreError, View, extent, ids, refunds, removal};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use keelway_format::limits::{DEADLINE_AHEAD_MS, PAGE_BYTES};
-use keelway_format::{Bucket, Entry, Fingerprint, Frontier, IdKey, NsId, Seen, Seq, Time, decode};
+use keelway_format::{Bucket, Entry, Fingerprint, Frontier, IdKey, NsId, Seen, Seq, Time, decode, encode};
 use keelway_marks::{mark, rule};
 use std::ops::RangeInclusive;
 
@@ -77,13 +78,39 @@ impl BorshDeserialize for Remains {
 pub struct RemainsCursor {
     tree: Frontier,
     shelf: Shelf,
+    /// In a copy for another member it starts with [`COUNTED`], and with the named IDs that have yet to be found.
     key: Vec<u8>,
+}
+
+/// No row's key starts so.
+const COUNTED: u8 = b'#';
+
+impl RemainsCursor {
+    fn at(tree: Frontier, shelf: Shelf, key: &[u8], census: Option<Census>) -> Self {
+        Self { tree, shelf, key: census.map_or_else(|| key.into(), |census| encode(&(COUNTED, census, key))) }
+    }
+
+    fn place(&self) -> (Vec<u8>, Option<Census>) {
+        match decode(&self.key) {
+            Ok((COUNTED, census, key)) => (key, Some(census)),
+            _ => (self.key.clone(), None),
+        }
+    }
+}
+
+/// What a part goes on from.
+#[derive(Clone)]
+enum Start {
+    Cursor(RemainsCursor),
+    /// With whether the copy is to fail if the index has lost a named ID. A backup takes what there is.
+    First(bool),
 }
 
 /// A part of the remains of the entries from `from` on. Call it when a read has answered
 /// [`StoreError::Trimmed`], and again with each part's `next`.
 pub fn read_remains(disk: &Disk, ns: NsId, from: Seq, cursor: Option<RemainsCursor>) -> Result<Remains> {
-    extent::with_view(disk, |view| read_part(disk, view, ns, from, cursor.clone(), &mut 0))
+    let start = cursor.map_or(Start::First(false), Start::Cursor);
+    extent::with_view(disk, |view| read_part(disk, view, ns, from, start.clone(), &mut 0))
 }
 
 /// Reads the first parts of several namespaces' remains for no more work than one part takes.
@@ -93,11 +120,11 @@ pub struct FirstParts {
 }
 
 impl FirstParts {
-    /// As [`read_remains`] with no cursor.
+    /// As [`read_remains`] with no cursor, for another member. The copy's last part fails if a named ID is lost.
     pub fn read(&mut self, disk: &Disk, ns: NsId, from: Seq) -> Result<Remains> {
         let (part, spent) = extent::with_view(disk, |view| {
             let mut spent = self.spent;
-            read_part(disk, view, ns, from, None, &mut spent).map(|part| (part, spent))
+            read_part(disk, view, ns, from, Start::First(true), &mut spent).map(|part| (part, spent))
         })?;
         self.spent = spent;
         Ok(part)
@@ -109,7 +136,7 @@ fn read_part(
     view: &dyn View,
     ns: NsId,
     from: Seq,
-    cursor: Option<RemainsCursor>,
+    start: Start,
     bytes: &mut usize,
 ) -> Result<Remains> {
     let summary = Summary::read(view, ns)?;
@@ -125,13 +152,15 @@ fn read_part(
         next: None,
         forgotten: Forgotten::default(),
     };
-    let mut resume = Vec::new();
-    if let Some(cursor) = cursor {
+    let (mut resume, mut census) = (Vec::new(), None);
+    if let (Start::First(true), Some(shelf)) = (&start, shelf) {
+        census = Some(Census::read(view, shelf)?);
+    } else if let Start::Cursor(cursor) = start {
         if Some(cursor.shelf) != shelf || cursor.tree.size() > part.tree.size() {
             return Err(StoreError::Absent(format!("that copy of namespace {ns} any more")));
         }
         // The summary's own IDs went with the first part.
-        (part.tree, part.ids, resume) = (cursor.tree, Vec::new(), cursor.key);
+        ((resume, census), part.ids, part.tree) = (cursor.place(), Vec::new(), cursor.tree);
     }
     if let Some(shelf) = shelf {
         let page_bytes = PAGE_BYTES.min(disk.files.segment_bytes() as usize);
@@ -150,7 +179,7 @@ fn read_part(
             };
             rows::scan(view, first, last, |key, row| {
                 if *bytes >= page_bytes * READ_PER_SENT {
-                    part.next = Some(RemainsCursor { tree: part.tree.clone(), shelf, key: key.into() });
+                    part.next = Some(RemainsCursor::at(part.tree.clone(), shelf, key, census));
                     return Ok(go_on_if(false));
                 }
                 if kind == Kind::Policy {
@@ -159,6 +188,7 @@ fn read_part(
                     return Ok(go_on_if(true));
                 }
                 for id in ids::in_row(disk, kind, key, row)? {
+                    census.iter_mut().filter(|_| kind == Kind::Named).for_each(|left| left.tick_off(&id.1));
                     let is_wanted = id.1.bears_on(&seqs);
                     *bytes += SENT_ID_BYTES * if is_wanted { READ_PER_SENT } else { 1 };
                     part.ids.extend(is_wanted.then_some(id));
@@ -166,6 +196,7 @@ fn read_part(
                 Ok(go_on_if(true))
             })?;
         }
+        census.filter(|_| part.next.is_none()).map_or(Ok(()), |left| left.settle(view, shelf))?;
     }
     if part.next.is_none() && forgotten.through > 0 {
         part.forgotten = Forgotten { through: forgotten.through.min(part.tree.size()), ..forgotten };
@@ -294,14 +325,12 @@ impl Remains {
         if notes_refunds {
             let mut bytes = 0;
             for (id, _) in self.ids.iter().filter(|(id, _)| id.bucket.is_none()) {
-                let key = ids::row_key(shelf, id);
-                let is_new = !step.changes.contains_key(&key.0) && step.view.get(&key.0)?.is_none();
-                bytes -= i64::from(is_new) * ID_BYTES.cast_signed();
+                bytes -= i64::from(!step.has(ids::row_key(shelf, id))?) * ID_BYTES.cast_signed();
             }
             refunds::note(step, shelf, bytes)?;
         }
         summary.ids.extend(self.ids);
-        ids::shelve(step, summary, shelf);
+        ids::shelve(step, summary, shelf)?;
         if self.next.is_some() {
             return Ok(size);
         }

@@ -36,7 +36,7 @@ pub(crate) enum Kind {
     Automatic,
     /// A fingerprint: that named ID.
     Named,
-    /// Nothing: what it has [`crate::Forgotten`].
+    /// Nothing: what it has [`crate::Forgotten`]. With a zero: see [`Key::census`].
     Forgotten,
     /// A [`crate::Slot`]: the label of that sum of its policy entries. With a side and an offset: a page of it.
     Folds,
@@ -145,12 +145,21 @@ impl Key {
         Self::table(b'q').bytes(&id.0)
     }
 
+    pub fn is_head(key: &[u8]) -> bool {
+        key.first() == Some(&b'p')
+    }
+
     pub fn is_summary(key: &[u8]) -> bool {
         key.first() == Some(&b'n')
     }
 
     pub fn shelf(shelf: Shelf, kind: Kind) -> Self {
         Self::table(b's').number(shelf.0).bytes(&[kind as u8])
+    }
+
+    /// The count of a shelf's named IDs. It has no kind of its own, so that 0.6.0 too removes it with the shelf.
+    pub fn census(shelf: Shelf) -> Self {
+        Self::shelf(shelf, Kind::Forgotten).bytes(&[0])
     }
 
     /// The shelf and the kind of a shelf's row, or None for any other key.
@@ -332,6 +341,11 @@ impl<'a> Step<'a> {
             Some(changed) => Ok(changed.as_deref().map(decode).transpose()?),
             None => get(&*self.view, key),
         }
+    }
+
+    /// Whether this step will leave such a row.
+    pub fn has(&self, key: Key) -> Result<bool> {
+        self.changes.get(&key.0).map_or_else(|| Ok(self.view.get(&key.0)?.is_some()), |row| Ok(row.is_some()))
     }
 
     pub fn commit(mut self, sync: bool) -> Result<()> {

@@ -1,14 +1,22 @@
 //! Finds damage before a reader or a new member needs the bytes.
 
-use crate::rows::{self, Budget, Key, go_on_if};
+use crate::census::Census;
+use crate::rows::{self, Budget, Key, Kind, Shelf, go_on_if};
+use crate::summary::Summary;
 use crate::walk::{self, OtherRows};
-use crate::{Disk, Result, StoreError, extent};
+use crate::{Disk, Result, StoreError, View, extent, heads, ids};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A place in an endless round of every row and entry.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Scrubber {
     next: Option<Key>,
+    /// The shelf whose named IDs it is reading, and those that it has yet to find.
+    /// A round that a start resumes within a shelf does not count that one's.
+    #[borsh(skip)]
+    named: Option<(Shelf, Census)>,
+    #[borsh(skip)]
+    has_stepped: bool,
 }
 
 impl Scrubber {
@@ -48,15 +56,56 @@ impl Scrubber {
     /// nothing, so it may run beside updates.
     pub fn step(&mut self, disk: &Disk) -> Result<bool> {
         let from = self.next.clone().unwrap_or_else(walk::start);
-        self.next = extent::with_view(disk, |view| {
+        (self.next, self.named) = extent::with_view(disk, |view| {
             if self.next.is_none() {
                 rows::scan(view, Key(Vec::new()), walk::start(), |_, _| Ok(go_on_if(true)))?;
             }
-            walk::walk(view, from.clone(), OtherRows::Read, &mut Budget::new(disk), |_, mut holder| {
-                // One at a time: a row's extents may hold far more than fits in memory together.
-                holder.extents().iter().map(|extent| Ok(extent.read(disk)?.writes.len())).sum()
-            })
+            let next =
+                walk::walk(view, from.clone(), OtherRows::Read, &mut Budget::new(disk), |_, mut holder| {
+                    // One at a time: a row's extents may hold far more than fits in memory together.
+                    holder.extents().iter().map(|extent| Ok(extent.read(disk)?.writes.len())).sum()
+                })?;
+            Ok((next.clone(), self.look_for_losses(view, from.clone(), next)?))
         })?;
+        self.has_stepped = true;
         Ok(self.next.is_some())
+    }
+
+    /// Holds the rows from `from` to just before `next` against those that they imply. Returns the new `named`.
+    fn look_for_losses(
+        &self,
+        view: &dyn View,
+        from: Key,
+        next: Option<Key>,
+    ) -> Result<Option<(Shelf, Census)>> {
+        let (mut named, first_shelf) = (self.named, Key::on_shelf(&from.0).map(|(shelf, _)| shelf));
+        rows::scan(view, from, Key::shelf(Shelf(u64::MAX), Kind::Named), |key, row| {
+            if next.as_ref().is_some_and(|next| key >= &next.0[..]) {
+                return Ok(go_on_if(false));
+            }
+            match Key::on_shelf(key) {
+                None if Key::is_head(key) => {
+                    let ns = Key::ns_in(key)?;
+                    heads::check_size(view, ns, Summary::read(view, ns)?.tree.size())?;
+                }
+                Some((shelf, kind)) if kind == Kind::Named || key == Key::census(shelf).0 => {
+                    let known = named.take().filter(|(known, _)| *known == shelf);
+                    let mut left = match known {
+                        Some((_, left)) => left,
+                        None if !self.has_stepped && Some(shelf) == first_shelf => Census::EMPTY,
+                        None => Census::read(view, shelf)?,
+                    };
+                    if kind == Kind::Named {
+                        left.tick_off(&ids::seen_in(row)?);
+                        named = Some((shelf, left));
+                    } else {
+                        left.settle(view, shelf)?;
+                    }
+                }
+                _ => {}
+            }
+            Ok(go_on_if(true))
+        })?;
+        Ok(named)
     }
 }

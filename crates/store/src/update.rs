@@ -127,7 +127,7 @@ fn file(
         for extents in std::mem::take(&mut summary.extents).chunks(EXTENTS_PER_ROW) {
             step.put(Key::shelf(shelf, Kind::Extents).number(extents[extents.len() - 1].last()), extents);
         }
-        ids::shelve(step, summary, shelf);
+        ids::shelve(step, summary, shelf)?;
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 use crate::stage::*;
 use keelway_core::Command;
 use keelway_format::{Action, Change, NsId, WriteId, encode};
+use keelway_marks::without_rule;
 use keelway_sim::{World, ms};
 use std::ops::ControlFlow::Continue;
 
@@ -22,75 +23,86 @@ pub fn lose_rows(stage: &mut World, node: usize, is_lost: impl Fn(&[u8]) -> bool
     stage.make_leader(root(), node)
 }
 
+/// Runs a test in which a node cannot see its own loss and so does not stop, as if the rows that show it were lost too.
+pub fn unaware(test: impl FnOnce()) {
+    without_rule("store.heads_show_lost_namespaces", || without_rule("store.named_ids_are_counted", test));
+}
+
 fn size(stage: &Stage, node: usize, ns: NsId) -> u64 {
     keelway_store::size(&stage.hosts[node].memory.disk(), ns).expect("the disk works")
 }
 
 #[test]
 fn a_newcomer_gets_a_namespace_that_its_leader_has_lost() {
-    needs("core.copies_have_a_witness", "D holds the auction", || {
-        let mut stage = Stage::new()?;
-        let (ns, last) = (stage.app.ns, stage.bid(A, "the only bid")?);
-        lose_rows(&mut stage, A, |key| key == encode(&(b'n', ns)))?;
-        stage.move_to(root(), &[A, B, D])?;
-        expect(size(&stage, D, ns) == last, "D holds the auction")
+    unaware(|| {
+        needs("core.copies_have_a_witness", "D holds the auction", || {
+            let mut stage = Stage::new()?;
+            let (ns, last) = (stage.app.ns, stage.bid(A, "the only bid")?);
+            lose_rows(&mut stage, A, |key| key == encode(&(b'n', ns)))?;
+            stage.move_to(root(), &[A, B, D])?;
+            expect(size(&stage, D, ns) == last, "D holds the auction")
+        });
     });
 }
 
 #[test]
 fn a_newcomer_takes_no_trimmed_entries_without_their_ids() {
-    needs("core.copies_bring_every_id", "D does not take the copy", || {
-        let mut stage = Stage::new()?;
-        let (ns, user) = (stage.app.ns, stage.via(A));
-        let mut order = stage.signed_bid("a named bid", 30_000);
-        order.body.id = WriteId::from_text("order 1", order.body.id.deadline());
-        let order = keelway_format::Hashed::new(order.body.sign(&stage.bidder));
-        let sent = stage.submit(user, &order, ms(10_000));
-        stage.await_outcome(sent)?;
-        let floor =
-            (0..5).try_fold(0, |_, _| stage.world.save(user, ns, &stage.bidder, Action::data("a bid")))?;
-        stage.change(Change::Trim { floor })?;
-        lose_rows(&mut stage, A, |key| key.ends_with(&order.fingerprint.0))?;
-        let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
-        stage.command(A, Command::Move { committee: root(), nodes });
-        stage.run_for(ms(3_000))?;
-        expect(size(&stage, D, ns) == 0, "D does not take the copy")?;
-        stage.make_leader(root(), B)?;
-        stage.insist("D catches up from B", |world| {
-            world.replica(D, root()).is_some_and(|one| one.applied > 0)
-        })
+    unaware(|| {
+        needs("core.copies_bring_every_id", "D does not take the copy", || {
+            let mut stage = Stage::new()?;
+            let (ns, user) = (stage.app.ns, stage.via(A));
+            let mut order = stage.signed_bid("a named bid", 30_000);
+            order.body.id = WriteId::from_text("order 1", order.body.id.deadline());
+            let order = keelway_format::Hashed::new(order.body.sign(&stage.bidder));
+            let sent = stage.submit(user, &order, ms(10_000));
+            stage.await_outcome(sent)?;
+            let floor = (0..5)
+                .try_fold(0, |_, _| stage.world.save(user, ns, &stage.bidder, Action::data("a bid")))?;
+            stage.change(Change::Trim { floor })?;
+            lose_rows(&mut stage, A, |key| key.ends_with(&order.fingerprint.0))?;
+            let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+            stage.command(A, Command::Move { committee: root(), nodes });
+            stage.run_for(ms(3_000))?;
+            expect(size(&stage, D, ns) == 0, "D does not take the copy")?;
+            stage.make_leader(root(), B)?;
+            stage.insist("D catches up from B", |world| {
+                world.replica(D, root()).is_some_and(|one| one.applied > 0)
+            })
+        });
     });
 }
 
 #[test]
 fn a_newcomer_gets_a_named_id_that_its_leader_has_lost_among_the_forgotten_ones() {
     const FIRST: &str = "a retry learns its first number";
-    needs("core.named_ids_come_from_two_voters", FIRST, || {
-        let mut plan = plan();
-        // The IDs take several answers.
-        plan.tuning.catch_up_bytes = 256;
-        let mut stage = Stage::with(plan)?;
-        let order = |stage: &mut Stage, number: usize| {
-            let mut order = stage.signed_bid("a named bid", 30_000).body.clone();
-            order.id = WriteId::from_text(&format!("order {number}"), order.id.deadline());
-            keelway_format::Hashed::new(order.sign(&stage.bidder))
-        };
-        let mut saved = Vec::new();
-        for number in 0..40 {
-            let order = order(&mut stage, number);
-            saved.push((order.fingerprint, number, stage.offer(A, &order)?));
-        }
-        let ((lost, number, first), floor) =
-            (saved.into_iter().max_by_key(|one| one.0).unwrap(), stage.bid(A, "a later bid")?);
-        crate::forgetting::trim_and_age(&mut stage, floor)?;
-        lose_rows(&mut stage, A, |key| key.ends_with(&lost.0))?;
-        stage.move_to(root(), &[A, B, D])?;
-        stage.make_leader(root(), D)?;
-        let retry = order(&mut stage, number);
-        expect(
-            matches!(first, keelway_protocol::Outcome::Saved(_)) && stage.offer(D, &retry)? == first,
-            FIRST,
-        )
+    unaware(|| {
+        needs("core.named_ids_come_from_two_voters", FIRST, || {
+            let mut plan = plan();
+            // The IDs take several answers.
+            plan.tuning.catch_up_bytes = 256;
+            let mut stage = Stage::with(plan)?;
+            let order = |stage: &mut Stage, number: usize| {
+                let mut order = stage.signed_bid("a named bid", 30_000).body.clone();
+                order.id = WriteId::from_text(&format!("order {number}"), order.id.deadline());
+                keelway_format::Hashed::new(order.sign(&stage.bidder))
+            };
+            let mut saved = Vec::new();
+            for number in 0..40 {
+                let order = order(&mut stage, number);
+                saved.push((order.fingerprint, number, stage.offer(A, &order)?));
+            }
+            let ((lost, number, first), floor) =
+                (saved.into_iter().max_by_key(|one| one.0).unwrap(), stage.bid(A, "a later bid")?);
+            crate::forgetting::trim_and_age(&mut stage, floor)?;
+            lose_rows(&mut stage, A, |key| key.ends_with(&lost.0))?;
+            stage.move_to(root(), &[A, B, D])?;
+            stage.make_leader(root(), D)?;
+            let retry = order(&mut stage, number);
+            expect(
+                matches!(first, keelway_protocol::Outcome::Saved(_)) && stage.offer(D, &retry)? == first,
+                FIRST,
+            )
+        });
     });
 }
 

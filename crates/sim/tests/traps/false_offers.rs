@@ -1,6 +1,6 @@
 //! A leader that offers a false history, or false members, gains nothing.
 
-use crate::damage::lose_rows;
+use crate::damage::{lose_rows, unaware};
 use crate::stage::*;
 use crate::stored_heads::{drop_heads, rows, stored_head};
 use borsh::BorshDeserialize;
@@ -291,17 +291,19 @@ fn an_offer_hides_no_namespace_in_a_child_that_was_never_born() {
 #[test]
 fn a_newcomer_whose_leader_leaves_out_a_namespace_gets_no_vote_until_it_has_heard_a_second_voter() {
     const WAITS: &str = "D does not go on without it";
-    needs("core.copies_have_a_witness", WAITS, || {
-        let mut stage = Stage::new()?;
-        let (ns, last) = (stage.app.ns, stage.bid(A, "the only bid")?);
-        lose_rows(&mut stage, A, |key| key == encode(&(b'n', ns)))?;
-        stage.cut(&[D], &[B, C]);
-        let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
-        stage.command(A, Command::Move { committee: root(), nodes });
-        stage.run_for(ms(20_000))?;
-        expect(stage.replica(D, root()).is_some_and(|d| d.applied == 0), WAITS)?;
-        stage.mend();
-        stage.insist("the move", |world| world.replica(C, root()).is_none())?;
-        expect(size(&stage, D) == last, "D holds the auction")
+    unaware(|| {
+        needs("core.copies_have_a_witness", WAITS, || {
+            let mut stage = Stage::new()?;
+            let (ns, last) = (stage.app.ns, stage.bid(A, "the only bid")?);
+            lose_rows(&mut stage, A, |key| key == encode(&(b'n', ns)))?;
+            stage.cut(&[D], &[B, C]);
+            let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+            stage.command(A, Command::Move { committee: root(), nodes });
+            stage.run_for(ms(20_000))?;
+            expect(stage.replica(D, root()).is_some_and(|d| d.applied == 0), WAITS)?;
+            stage.mend();
+            stage.insist("the move", |world| world.replica(C, root()).is_none())?;
+            expect(size(&stage, D) == last, "D holds the auction")
+        });
     });
 }

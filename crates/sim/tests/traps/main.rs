@@ -48,6 +48,7 @@ mod leaves;
 mod level;
 mod lone_writes;
 mod long_policies;
+mod lost_rows;
 mod members;
 mod moves;
 mod new_keys;

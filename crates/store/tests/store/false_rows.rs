@@ -113,7 +113,7 @@ fn no_false_row_makes_the_store_panic_or_loop() {
     let (backup, rows, mut failures) = (memory.backup(), rows(&memory.disk()), Vec::new());
     let kinds =
         BTreeSet::from_iter(rows.iter().map(|(key, _)| (key[0], key.get(9).filter(|_| key[0] == b's'))));
-    assert_eq!(kinds.len(), 13, "every kind of row that holds a number is there: {kinds:?}");
+    assert_eq!(kinds.len(), 14, "every kind of row that holds a number is there: {kinds:?}");
     for (key, row) in &rows {
         // The numbers that follow a summary's hashes are its extents'.
         let places = if key[0] == b'n' { row.len() } else { row.len().min(BYTES_PER_ROW) };

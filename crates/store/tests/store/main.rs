@@ -5,6 +5,7 @@ mod cleaning;
 mod crashes;
 mod false_rows;
 mod folds;
+mod lost_rows;
 mod namespaces;
 mod restarts;
 mod tree;
