@@ -69,6 +69,9 @@ pub(crate) struct Writes {
     pub era_questions: Vec<(NsId, Duration)>,
     /// The same for their times. Their drafts wait as for an era.
     pub time_questions: Vec<(NsId, Duration)>,
+    /// Until when the submitted writes that follow others rest. Each with a back-off of its own would mostly come before
+    /// its predecessor.
+    chains_rest: Duration,
     brakes: Brakes,
     held: Held,
     /// The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others.
@@ -532,6 +535,17 @@ impl Writes {
                 writer.turned_away(link, tag, hint_ms);
                 self.stirred.insert(id);
                 Stage::Held
+            }
+            None if call
+                .what
+                .signed
+                .as_ref()
+                .is_some_and(|(write, _)| write.body.order.predecessor().is_some()) =>
+            {
+                if self.chains_rest <= link.after(Duration::ZERO) {
+                    self.chains_rest = link.backoff(call.tries, hint_ms);
+                }
+                Stage::Resting(self.chains_rest)
             }
             None => Stage::Resting(link.backoff(call.tries, hint_ms)),
         };

@@ -26,7 +26,7 @@ export function recover(
   timeoutMs: number,
   swept: (ns: string, writing: Promise<Written>, change: Change) => Promise<Written>,
 ): Recovered[] {
-  // Automatic IDs keep a writer's order by themselves. Names need its lane.
+  // Automatic IDs find their writer's lane by themselves. Names need to be given it.
   const named = all.filter(({ entries }) => {
     const order = entries.at(-1)?.order;
     return order?.kind === "signing" || (order?.kind === "after" && order.id.kind === "named");

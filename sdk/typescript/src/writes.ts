@@ -9,6 +9,7 @@
 
 import { Backlog, type Turn } from "./backlog.js";
 import { Brakes, isFullHint } from "./brakes.js";
+import { Chains } from "./chains.js";
 import { type Clock, settledBy } from "./clock.js";
 import { batchFlaw, batchIn, GATHERED } from "./format/batch.js";
 import { decode } from "./format/codec.js";
@@ -128,6 +129,7 @@ export class Writes {
   /** The latest writes that were given up unanswered. Their verdicts may yet come, in one proof with others. */
   private readonly givenUp = new Map<number, { ns: string; write: Signed["hash"] }>();
   private readonly holds: Held;
+  private readonly chains = new Chains(() => this.lane());
   private readonly room = new Room<OpenWrite>();
   private nonce = crypto.getRandomValues(new BigUint64Array(1))[0]!;
   /** These hand over what their writers have gathered. */
@@ -178,8 +180,12 @@ export class Writes {
   submit(given: Uint8Array, timeoutMs: number, left?: Recovery): Promise<Written> {
     const turn = this.turns.get(given);
     if (turn && !this.isClosed) return this.submitInTurn(given, turn, timeoutMs);
-    const writing = this.resend(given, timeoutMs, this.outbox, left);
-    if (!left?.lane) return writing;
+    const { lane, isBehind, done } = left?.lane
+      ? { lane: left.lane, isBehind: true }
+      : this.chains.place(decode(Write, given));
+    const writing = this.resend(given, timeoutMs, this.outbox, { ...left, lane });
+    if (done) writing.then(done, done);
+    if (!isBehind) return writing;
     return writing.then((written) => {
       if (!isSweptAlong(written)) return written;
       // Bytes that are refused for good are their own question.

@@ -265,3 +265,21 @@ test("a client stays with a node that holds its write, until half of its time-ou
   assert.match(left[0]!, /waiting too long/);
   assert(questions > 8, `${questions} questions`);
 });
+
+test("an ordered writer's writes that are submitted again stay in order through an outage", async (t) => {
+  let [state, requests] = ["lost", 0];
+  const { bus, ns } = await behind(t, {
+    request(request, answer) {
+      if (request.kind !== "write" || (state === "back" && ++requests > 200)) return [request];
+      if (state === "back") answer({ kind: "declined", tag: request.tag, why: { kind: "unavailable" } });
+      return [];
+    },
+  });
+  const writer = bus.writer(ns, { timeoutMs: 1500, lifetimeMs: 280_000 });
+  const unknown = await Promise.all(numbers(200).map((text) => writer.write(text)));
+  state = "back";
+  const again = await Promise.all(unknown.map(({ write }) => bus.submit(write!)));
+  assert(requests <= 3 * 200, `${requests} requests`);
+  again.forEach(saved);
+  assert.deepEqual(await texts(bus.read(ns)), numbers(200));
+});

@@ -411,3 +411,20 @@ fn writes_behind_a_failure_are_refused_if_its_reason_bars_them_or_they_never_lef
     let missing = Outcome::NotYet(NotYet::PredecessorMissing);
     assert_eq!(world.outcomes(&ids), [Outcome::Refused(Refusal::Closed), lost, missing]);
 }
+
+#[test]
+fn an_ordered_writers_writes_that_are_submitted_again_stay_in_order_through_an_outage() {
+    let mut world = World::new(&["bad"]);
+    let mut last = None;
+    let ids = Vec::from_iter(numbers(300).map(|action| {
+        let mut body = world.signed(action).body;
+        body.order = last.replace(body.id).map_or(keelway_format::Order::Free, keelway_format::Order::After);
+        let write = body.sign(&world.owner);
+        world.command(Command::Submit { write, timeout: TIMEOUT })
+    }));
+    world.intercept = declining(Decline::Unavailable);
+    world.run_for(Duration::from_secs(3));
+    world.intercept = Box::new(|_| None);
+    world.run();
+    assert!(ids.into_iter().map(|id| world.written(id).outcome).eq((2..302).map(Outcome::Saved)));
+}
