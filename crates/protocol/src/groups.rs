@@ -12,6 +12,7 @@
 use crate::api::Id;
 use crate::read::Read;
 use crate::reader::PAGE_WEIGHT;
+use crate::slow_start::SlowStart;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -44,6 +45,7 @@ pub(crate) struct Group {
     /// How many pages its members wait for, and how many they may.
     pub pages_asked: usize,
     window: Option<usize>,
+    pub slow_start: SlowStart,
     seeking: BTreeSet<Id>,
     /// The members that wait to ask, in order, by their lines.
     waiting: [VecDeque<Id>; 3],
@@ -68,6 +70,7 @@ impl Groups {
                 page_weight: PAGE_WEIGHT,
                 pages_asked: 0,
                 window: (number != Read::UNRELATED).then_some(FIRST_WINDOW),
+                slow_start: SlowStart::new(number != Read::UNRELATED),
                 seeking,
                 waiting,
                 is_waiting,

@@ -39,6 +39,7 @@ mod reads;
 mod receipt;
 mod rhythm;
 mod search;
+mod slow_start;
 mod stewards;
 mod trust;
 mod view;

@@ -708,7 +708,9 @@ impl Reads {
             }
             if let Some(group) = self.groups.get_mut(reader.read.group).filter(|_| !opened.entries.is_empty())
             {
-                group.measure(weight(&opened.page), waited);
+                let weight = weight(&opened.page);
+                group.measure(weight, waited);
+                group.slow_start.measure(opened.entries.len() as u64, weight as u64, waited);
             }
         }
         reader.is_stalled = false;
@@ -786,6 +788,10 @@ impl Reads {
                         reader.page_entries(allowance, link),
                         self.budget.has_room(&link.tuning),
                     );
+                } else if !(is_seeking || reader.has_moved) {
+                    // A read that a floor has moved must stay ahead of it.
+                    let last = range.start().saturating_add(group.slow_start.most_entries() - 1);
+                    range = *range.start()..=last.min(*range.end());
                 }
                 group.went(line);
             }

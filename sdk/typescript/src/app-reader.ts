@@ -157,7 +157,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
     /** @internal */
     readonly catalog: Catalog,
   ) {
-    this.rota = new Rota(looks.session.budget);
+    this.rota = new Rota(looks.session.budget, true);
     this.markId = catalog.ns;
     catalog.heard = () => this.rota.wake();
   }

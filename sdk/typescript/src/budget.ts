@@ -14,6 +14,11 @@ const ASKED_BYTES = 16 << 20;
 /** On a slow link no more is asked for than arrives in this time, since receipts queue behind it. */
 const ASKED_MS = 4000;
 const SMALLEST_PAGE_BYTES = 64 << 10;
+const FIRST_WINDOW = 2;
+const FIRST_PAGE_ENTRIES = 256;
+/** A slow start has so many pages of so many entries, and lasts while the link is thin. */
+const SLOW_PAGES = 4;
+const SLOW_PAGE_ENTRIES = 32;
 
 export class Budget {
   askedBytes = 0;
@@ -39,10 +44,20 @@ export class Budget {
 export class Share {
   private asks = 0;
   /** How many may be open. The link's speed is not known at first, so it starts small and grows with each answer. */
-  private window = 2;
+  private window = FIRST_WINDOW;
   private heldBytes = 0;
 
-  constructor(readonly budget: Budget) {}
+  /** One that `startsSlowly` has a lease, whose verdicts must not wait behind full pages on a thin link. */
+  constructor(
+    readonly budget: Budget,
+    private readonly startsSlowly = false,
+  ) {}
+
+  /** How many entries to ask for, until a page has shown how large a namespace's are. */
+  get firstEntries(): number {
+    const mayBeThin = this.window < FIRST_WINDOW + SLOW_PAGES || this.budget.pageBytes < LIMITS.pageBytes;
+    return this.startsSlowly && mayBeThin ? SLOW_PAGE_ENTRIES : FIRST_PAGE_ENTRIES;
+  }
 
   get mayAsk(): boolean {
     return this.asks === 0 || (this.asks < this.window && this.budget.mayAsk);

@@ -34,7 +34,6 @@ import type { Height } from "./view.js";
 const PAGES_ASKED = 4;
 const PAGE_ENTRIES = 8192;
 /** Until a page has shown how large the entries are, few are asked for, and each is reckoned this large. */
-const FIRST_PAGE_ENTRIES = 256;
 const UNSEEN_ENTRY_BYTES = 128 << 10;
 /** The most that waits for the consumer, beside pages that were asked for. A live page past it is read later. */
 const HELD_BYTES = 8 << 20;
@@ -461,7 +460,7 @@ export class Feed {
       const seq = typeof from === "object" && !this.resumesWait ? from.seq : undefined;
       const to = Math.min(this.to, size ?? Infinity);
       const limit =
-        seq === undefined || !share.mayAsk ? 0 : Math.max(0, Math.min(FIRST_PAGE_ENTRIES, to - seq));
+        seq === undefined || !share.mayAsk ? 0 : Math.max(0, Math.min(share.firstEntries, to - seq));
       // A token for a range past the head would give its carrier later entries.
       if (limit > 0 && size === undefined && access.key && !access.token)
         return new Promise<OpenPage>((resolve, fail) => {
@@ -621,7 +620,7 @@ export class Feed {
 
   /** A little under a full page, so that few answers fall short and leave a sliver to fetch. */
   private get pageEntries(): number {
-    if (this.entryBytes === undefined) return FIRST_PAGE_ENTRIES;
+    if (this.entryBytes === undefined) return this.owner.share.firstEntries;
     return Math.min(PAGE_ENTRIES, Math.ceil((0.875 * this.owner.share.budget.pageBytes) / this.entryBytes));
   }
 

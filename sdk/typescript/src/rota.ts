@@ -40,8 +40,8 @@ export class Rota implements Owner {
   private readonly starved = new Lines();
   private woken: (() => void) | undefined;
 
-  constructor(budget: Budget) {
-    this.share = new Share(budget);
+  constructor(budget: Budget, startsSlowly = false) {
+    this.share = new Share(budget, startsSlowly);
   }
 
   /** Ends the consumer's `sleep`. */

@@ -13,3 +13,12 @@ test("a reader asks for few pages before the link is measured, and for more with
   };
   assert.deepEqual(Array.from({ length: 5 }, round), [2, 4, 8, 16, 16]);
 });
+
+test("a worker's first pages are short, and stay so while its link is thin", () => {
+  const down = new Rate();
+  const share = new Share(new Budget(down), true);
+  const round = () => [share.firstEntries, share.reserve(1)()][0];
+  assert.deepEqual(Array.from({ length: 5 }, round), [32, 32, 32, 32, 256]);
+  down.measure(300_000, 3000);
+  assert.deepEqual([share.firstEntries, new Share(share.budget).firstEntries], [32, 256]);
+});

@@ -105,3 +105,22 @@ fn a_read_that_has_met_the_floor_gets_ahead_of_it_with_its_first_page() {
     world.run();
     assert_eq!((&world.entries(id)[..], world.ended(id)), (&world.log()[2..], Some(Ok(()))));
 }
+
+#[test]
+fn a_group_asks_for_few_entries_until_it_knows_its_link() {
+    let mut world = World::tuned(&["bad"], Tuning::default());
+    world.others_write(300);
+    let limits = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    let asked = limits.clone();
+    world.intercept = Box::new(move |request| {
+        if let Request::Query { query: Query::Read { limit: limit @ 1.., .. }, .. } = *request {
+            asked.borrow_mut().push(limit);
+        }
+        None
+    });
+    let read = world.all().from(2);
+    let id = open(&mut world, &read, 1)[0];
+    world.run();
+    assert!(world.entries(id) == world.log()[1..]);
+    assert_eq!(*limits.borrow(), [32, 268]);
+}
