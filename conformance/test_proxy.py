@@ -307,6 +307,16 @@ def test_a_worker_that_has_failed_gives_back_its_place(network: Network) -> None
             proxy("leave", worker)
 
 
+def test_a_worker_answers_its_claim_with_the_places_of_a_large_app(network: Network) -> None:
+    network.cli("ns", "create", "lot")
+    own = network.cli("ns", "show", "lot")[0]["ns"]
+    places = [f"{number:064x}:1:{number:064x}" for number in range(100_000)]
+    with running(network) as proxy:
+        worker = proxy("join", body={"group": "g", "ns": "lot", "own_places": True})["worker"]
+        done = {"done": proxy("next_turn", worker, body={})["turn"]}
+        assert proxy("next_turn", worker, body=done | {"places": [*places, f"{own}:1"]})["kind"] == "ended"
+
+
 def test_a_gathered_writes_id_keeps_its_plus_in_a_query(network: Network) -> None:
     network.cli("ns", "create", "lot", "--batches")
     with running(network) as proxy:

@@ -23,6 +23,9 @@ use tokio_util::sync::CancellationToken;
 use utoipa::{IntoParams, IntoResponses, ToSchema};
 
 const BODY_BYTES: usize = 8 << 20;
+/// A worker answers a claim with all of its places at once. A body of unknown length is reckoned at the most that it
+/// may have, so only one that names its length may have this much.
+const PLACES_BYTES: usize = 48 << 20;
 /// Calls under these count as writes, in the budget and when the proxy stops, unless their method is safe.
 const WRITE_PATHS: [&str; 2] = ["/v1/ns", "/v1/apps"];
 
@@ -61,7 +64,9 @@ async fn admit(
         let full = format!("the proxy has {CALLS} calls open: end some streams, or run another proxy");
         return Err(Failure(Exit::Unknown.because(full)).into_response().into());
     };
-    let most = body.size_hint().upper().map_or(BODY_BYTES, |bytes| BODY_BYTES.min(bytes as usize));
+    let is_for_worker = parts.uri.path().starts_with("/v1/workers/");
+    let limit = if is_for_worker { PLACES_BYTES } else { BODY_BYTES };
+    let most = body.size_hint().upper().map_or(BODY_BYTES, |bytes| limit.min(bytes as usize));
     let weight = |bytes: usize| if may_write { bytes.max(LEAST_WRITE_BYTES) } else { bytes };
     let unsent =
         || Report::new(&Written::bare(Outcome::Unknown(Doubt::Overloaded)), None, None).into_response();
@@ -79,6 +84,11 @@ async fn admit(
     };
     let body = body.map_err(usage).and_then(|body| body.map_err(usage));
     let Some(body) = body.map_err(|why| Failure(why).into_response())? else {
+        if is_for_worker {
+            let why = "a worker's body has at most 48 MiB, or 8 MiB without a Content-Length: give only the places of \
+                       its shares, and run more workers";
+            return Err(Failure(usage(why)).into_response().into());
+        }
         let report = Report::new(&Written::bare(Outcome::Refused(Refusal::TooLarge)), None, None);
         return Err((StatusCode::PAYLOAD_TOO_LARGE, Json(report)).into_response().into());
     };
