@@ -22,6 +22,7 @@ import {
   NO_ANSWER,
   type Resumed,
 } from "./app-starts.js";
+import { settledBy } from "./clock.js";
 import type { Stamp } from "./closing-bounds.js";
 import { Feed, type Place, printPlace } from "./feed.js";
 import type { Entry } from "./format/page.js";
@@ -31,6 +32,8 @@ import { Rota } from "./rota.js";
 
 /** A batch ends with the page that takes it past either of these. */
 const BATCH = { bytes: 4 << 20, namespaces: 2048 };
+/** So many reads start at once, since a worker's renewal waits behind them. One that is slow keeps its turn this long. */
+const OPENING = { reads: 256, ms: 500 };
 /** A follow tries a namespace again after the first wait, which doubles up to the longest. */
 const RETRY_MS = { first: 100, longest: 10_000 };
 /** The same for what a worker has rejected. */
@@ -126,6 +129,7 @@ export class AppReader implements AsyncIterable<AppBatch> {
   /** @internal Where a group keeps a bound on the time of each namespace's last data, if that has been dropped. */
   droppedData: { get(ns: string): Stamp | undefined; set(ns: string, stamp: Stamp): void } | undefined;
   private readonly surveyInTurn = pLimit(LOOKS_IN_FLIGHT);
+  private readonly openInTurn = pLimit(OPENING.reads);
   private covers: (ns: string) => boolean = () => false;
   /** How many of the catalog's namespaces it has looked at, since the last `seek`. */
   private met = 0;
@@ -393,7 +397,11 @@ export class AppReader implements AsyncIterable<AppBatch> {
   }
 
   private open(ns: string): void {
-    if (!this.parts.has(ns)) void this.start(ns, this.replace(ns));
+    if (this.parts.has(ns)) return;
+    const part = this.replace(ns);
+    void this.openInTurn(async () => {
+      if (this.running.has(part)) await settledBy(this.start(ns, part), performance.now() + OPENING.ms);
+    });
   }
 
   /** A new part, in the place of any other for that namespace. */

@@ -1,11 +1,12 @@
 /** A client's own pages, waiting on a link, are not held against its node. */
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Client, type ReadError, saved, type Status, token } from "keelway";
 import type { Reply, Request } from "../src/format/types.js";
-import { cli, client, dev, gateway, numbers, owner, texts } from "./network.js";
+import { cli, client, dev, gateway, home, numbers, owner, texts } from "./network.js";
 import { Wire } from "./wire.js";
 
 /** A namespace with one large entry, and a committee that no new client knows. */
@@ -132,4 +133,30 @@ test("pages whose charter does not come time out", async (t) => {
     texts(bus.read(ns, { from: 1, to: 1, timeoutMs: 3000 })).catch(({ code }: ReadError) => code);
   const late = sleep(15_000, "late", { ref: false });
   assert.deepEqual(await Promise.race([Promise.all([read(), read()]), late]), ["timeout", "timeout"]);
+});
+
+test("a reader of a large app starts its reads in turns, so that no call waits behind them all", async (t) => {
+  const names = numbers(3000).map((number) => `crowded ${number}`);
+  const args = ["--home", home, "ns", "create", "-", "--app", "crowded", "--timeout", "60s"];
+  execFileSync(process.env.KEELWAY_BIN ?? "keelway", args, { input: names.join("\n"), stdio: "pipe" });
+  const direct = await client(t);
+  const [lots, marker] = [new Set(names.map((name) => direct.namespace(name))), await direct.create(t.name)];
+  const asked = new Set<string>();
+  let [calling, askedBefore] = [undefined as Promise<unknown> | undefined, Infinity];
+  const urls = await gateway(t, {
+    request: (request) => {
+      if (request.kind === "query" && request.ns === marker) askedBefore = Math.min(askedBefore, asked.size);
+      if (request.kind !== "query" || !lots.has(request.ns)) return [request];
+      asked.add(request.ns);
+      calling ??= bus.head(marker);
+      return [];
+    },
+  });
+  const bus = await client(t, { urls, discover: false });
+  const resume = [...lots].map((ns) => `${ns}:0`).join("\n");
+  const reader = await bus.readApp("crowded", { resume });
+  while (!calling) await sleep(10);
+  await calling;
+  reader.close();
+  assert.ok(askedBefore < lots.size, `${askedBefore} reads went first`);
 });
