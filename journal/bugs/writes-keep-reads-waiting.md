@@ -1,6 +1,6 @@
 # A gateway's reads stopped for as long as its writes went on
 
-Scripts: `writes-keep-reads-waiting`
+Scripts: `writes-keep-reads-waiting`, `cut-follower-keeps-reads-waiting`
 State: fixed
 
 A model that tested 0.7.0 before its release found it, and 0.6.0 has it too. Two of five members were down for 3 s. A gateway at their site then gave its follows nothing, and its reads timed out, while four or more writes a second to that committee passed through it. From 50 nodes on, one follower that was cut off from its fellows was enough.
