@@ -54,11 +54,16 @@ def recover(net: Network, *names: str, lost: Iterable[Node] = (), flags: Iterabl
     """Steps 2 to 5, in which the owner resumes `names`. Returns the plan. A step that fails is a fault."""
     code, lines, why = plan(net, *flags, *(flag for node in lost for flag in ("--lost", node.name)))
     code and finish(True, f"`recover plan` exits {code}: {why}")
+    carry_out(net, *names)
+    return lines[0]
+
+
+def carry_out(net: Network, *names: str) -> None:
+    """Steps 4 and 5, for the last plan."""
     steps = [("sign", "plan", "--key", "steward"), ("recover", "apply", "plan")]
     for step in steps + [("ns", "resume", name) for name in names]:
         code, out, why = net.text(*step, "--timeout", "20s")
         code and finish(True, f"`{' '.join(step)}` exits {code}: {out} {why}")
-    return lines[0]
 
 
 def restore(net: Network, name: str, *names: str) -> dict:

@@ -1,7 +1,8 @@
 """A namespace's whole log is on one node that runs. No recovery may give its numbers again.
 
 All six nodes are copied. `orders` then moves to n4, n5 and n6, and saves five entries. Every node but n4 is put back.
-A plan that lacks n4's backup must be refused, and one that has it must keep the five. With --control no plan lacks it."""
+A plan that lacks n4's backup must be refused, unless another member has copied the five from n4. The first plan that is
+not refused must keep them. With --control no plan lacks that backup."""
 
 from restorekit import *
 
@@ -17,10 +18,12 @@ with Network(before_start=repair(review_every="2s", balance=False)) as net:
     put_back(others, "backup")
     time.sleep(10)
     demand(net, saved, "before the recovery", may_wait=True)
-    if not CONTROL:
-        code, _, why = plan(net, sources=others)
+    code, _, why = plan(net, sources=() if CONTROL else others)
+    if code == 0:
+        carry_out(net, "orders")
+    else:
         "no backup holds what is on n4" in why or finish(True, f"a plan without n4's data exits {code}: {why}")
-    recover(net, "orders")
+        recover(net, "orders")
     saved |= save(net, "later", 1)
     demand(net, saved, "after the recovery")
 finish(False, "n4's entries were kept")

@@ -23,6 +23,4 @@ A parent that is confirmed while no node that knows of the child reaches it cann
 
 The tests are the last six in `traps/adoptions.rs`. A new leader of a shared committee looks through its directory once.
 
-`leaderless-child-is-forked` fails in about a third of its runs on a loaded host, and failed in one of ten on 0.5.0. In the one that was traced, the two restored members had seats again, and the plan kept the child, so it needed no backup of n4. With `--control` all ten runs kept every entry. So the script probably demands a refusal that is not always due. It is unchanged until that is confirmed.
-
-`leaderless-child-is-forked` can fail though nothing is lost. It demands that a plan without n4's backup be refused, but such a plan passed in 7 of 15 runs on `ed545f42`, and in 1 of 11 on `bef575e6`. The six of those plans that were read all held the namespace's seven entries, so a member that was put back seems to have caught up from n4 by then. Why that has become more common was not traced.
+`leaderless-child-is-forked` used to fail in up to half its runs, with nothing lost. It demanded that a plan without n4's backup be refused. But the restored members may have copied the namespace from n4 by then, and their backups then hold all that n4 does. The script now applies such a plan, and demands every saved write of it.
