@@ -67,7 +67,7 @@ The late flush passed the model and 6,000 storms, and a tester's 23 power cuts l
 A node's holdings leave out what it does not know to be committed. So an earlier backup passes for a survivor's own if it lacks only the tail, and `recover apply` compares only holdings. The write is then merely archived.
 A rule that had the plan ask for such a survivor's backup asked without end in 2 of 2,000 restores. Once it also took any backup under ten minutes old, it no longer closed the gap, and two further restores still stalled.
 
-So [the patch](late-commit-flush.patch) is kept only here. It can return once holdings cover tails, in the plan and in `apply` alike. That would also close the 5 ms that are left.
+So [the patch](late-commit-flush.patch) is kept only here. Holdings [now cover tails](bugs/earlier-backup-hides-survivors-tail.md), which closes the 5 ms that were left, and would let it return.
 With the flush back, `lone-write-costs-too-much` counts 10.0 flushes and 37.1 turns, where it counted 6.5 and 33.5. A calm follower flushes as soon as it has both the commit and the head, with no timer between.
 
 ## Do checkpoints cause the auction's slow flushes?

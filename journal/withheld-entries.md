@@ -48,7 +48,7 @@ The network model has the rule as `ResumeNamesFirst`. In 1,500 random restores, 
 
 ## What is left
 
-- A tail [ends at 4 MiB, and the roster has none](bugs/tail-is-cut-short.md).
+- A leader [keeps each tail within one batch](bugs/tail-is-cut-short.md), and the stewards repeat the roster's.
 - A takeover cannot have a lost commitment saved again if that change expected a number, or if the copy ends inside a batch. The former key is barred all the same, and the owners' `resume` repeats the change.
 - Nor can it if that would leave a field astray, as when the change also set a retention that has lapsed since.
 - A lost closing time cannot be saved again if its change expected a number or waited for lost data. `resume` names it, and the owners can only close the namespace.

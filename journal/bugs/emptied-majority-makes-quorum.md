@@ -19,6 +19,7 @@ But storms 1200000096 and 1200003333 then stalled for ever, 2 of 4,000. In each,
 
 ## Fix
 
-A run now remembers a node that was put back until it knows every committee's present members, and counts it toward a revival beside an image that still has its replica. The judge is unchanged.
+The first answer was to stage the case no more, which also hid all else that follows such a disaster. A run stages it again, and the judge knows the limit (`restores/revivals.rs`). It remembers a node that was put back until that knows every committee's present members.
+A failure is excused only if those make a majority of former members of the roster's committee whom the limit covers, and these are then seen to lead under their former charter. Any other run is judged in full.
 
 `nor_are_two_copies_from_before_their_seats` shows that marked copies are stopped. `nor_are_two_images_from_before_their_seats` shows the limit, and is ignored.

@@ -11,4 +11,4 @@ The house hands a private catalog and its lots to a new key, and a later plan pa
 
 It now reads the list and the rights before it resumes the catalog, and falls back on those if it may no longer read. So the old key repeats each lot's rotation, and the new key's run opens the app. The first fix fell back only on `NotReader`, and changed nothing: a frozen catalog answers `Frozen` to a key that does not own it. The test is `an_apps_resumption_repeats_the_lost_rotation_of_a_private_catalog_in_its_lots_too`.
 
-One limit is left. If the old key's run is cut short after the catalog, that key cannot read the list again, and must resume the remaining lots by their IDs.
+A run that was cut short after the catalog could not read the list again. So the catalog's change of owners [now comes last](app-resume-misses-withheld-listings.md).

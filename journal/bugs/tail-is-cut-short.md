@@ -1,22 +1,37 @@
-# A survivor's tail ends at 4 MiB, and the roster has none
+# A survivor's tail ended at 4 MiB, and the roster had none
 
 Scripts: none
-State: open
+State: fixed
 
-A model found both while it built [the withholding of a survivor's last writes](../withheld-entries.md). What is left out is only archived. No fix has been built for either.
+A model found both while it built [the withholding of a survivor's last writes](../withheld-entries.md). What was left out was only archived.
 
 ## Past 4 MiB
 
-A tail lands in one batch with its `Resume`, and travels in one message. A leader may have 16 batches of 1 MiB in flight, so a survivor can hold more. That takes 64 MB a second to one namespace at a round trip of 64 ms. A script that sent six writes of 1 MiB at once got only one in flight, so large writes alone do not reach it.
+A tail lands in one batch with its `Resume`, and travels in one message of at most 8 MiB. A leader could have 48 batches of 1 MiB in flight, so a survivor could hold more than that.
 
-| Weighed | What stands in the way |
+| Option | Verdict |
 |---|---|
-| Land the tail in several batches | A crash between two leaves reused numbers in a log with no `Resume`. A second plan would take that for a conflict |
-| A higher limit | A message has 8 MiB, so it only moves the edge |
-| Keep at most 4 MiB uncommitted | It caps every distant committee's rate, for the sake of a recovery |
+| Land the tail in several batches | A crash between two leaves reused numbers in a log with no `Resume`, which a second plan would take for a conflict. Seeds, catch-up and backups would also need the tail in parts |
+| A larger message | It only moves the edge, unless a node takes 96 MiB from any peer |
+| Keep at most so much uncommitted in a committee | It caps all its namespaces together |
+| **The same for each namespace** | Chosen |
+
+A leader now takes no more of a namespace's writes while 5 MiB of it are uncommitted (`member/lead/tails.rs`), so with the last write a tail is at most 6 MiB. A member learns of a commit no later than with the next batch, so no survivor has more. A long tail gets a batch to itself.
+
+**The cost.** One namespace carries at most 5 MiB for each commit's round trip, which is 150 MB a second at 35 ms, where bulk had 200. The auction's spike is a tenth of that. Leaders of 0.6.0 have no such limit, but nothing is withheld until all nodes have upgraded.
+
+The test is `a_recovery_keeps_all_that_a_distant_committee_can_have_in_flight`.
 
 ## The roster
 
-A plan chooses its seats, its lost nodes and its stewards by the seed's roster, and the stewards sign the `Resume` in advance. A tail would land unseen by those choices: it could retire a node that the decree seats, or replace the stewards who signed. A `Resume` that names what was kept would also end every client of 0.6.0 that reads the roster. So the plan repeats what must last, which are changes of keys, withdrawals and raises of the version, and operators repeat the rest.
+A plan chooses its seats by the seed's roster, so a tail that landed with the `Resume` could retire a node that the decree seats. A `Resume` that names what was kept would also end every client of 0.6.0 that reads the roster. Putting the tail in the seed would reuse numbers and tell no reader.
 
-The tests are `a_tail_keeps_all_the_batches_that_can_be_in_flight` and `a_recovery_keeps_the_rosters_last_write`, which are ignored.
+So the stewards repeat it, as they do lasting records, and the plan folds it in before it chooses any seat. An operator's name, a node's listing and its standing go into a `Repeated` record, which counts from version 13 on. An admission is granted again, and a lasting record takes its usual way.
+Only signers who still have their right count, and `sign` prints each repeat. The plan names any other record. The entries get new numbers, and the command line of 0.6.0 passes over the repeated listings.
+
+The test is `a_recovery_keeps_the_rosters_last_writes`.
+
+## What is left
+
+- A tail ends before a `Resume`, so writes that followed one within the same round trip are only archived.
+- A change of stewards in the tail is repeated only if the planner's home has heard of it. Otherwise the plan names it.

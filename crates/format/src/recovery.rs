@@ -51,6 +51,11 @@ pub enum Step {
     Lasting { after: Seq },
 }
 
+impl Step {
+    /// Answered by [`Answer::Speaks`]. Nodes before 0.7.0 say that they have no such decree.
+    pub const RELEASE: Self = Self::Decree { era: 0 };
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     Survey(Box<Survey>),
@@ -72,6 +77,8 @@ pub enum Answer {
     Refused(String),
     /// The entries in the node's copy of the roster that a recovery must not lose. None are left if it is empty.
     Lasting(Vec<Entry>),
+    /// The highest version of the network that the node's release speaks.
+    Speaks(u16),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

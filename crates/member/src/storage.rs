@@ -369,6 +369,7 @@ impl Storage {
     }
 
     pub fn delete(&mut self, row: Row) {
+        self.next.purges |= row.holds_payloads() && rule("core.payloads_leave_the_index");
         self.next.meta.push((encode(&row), None));
         self.touch();
     }

@@ -190,6 +190,7 @@ impl<'a, N: Network, R: Read + Seek> Run<'a, N, R> {
                 ))?;
             }
         }
+        self.caller.check_releases(&self.nodes, self.seeds.version)?;
         if is_stored {
             return Ok(());
         }

@@ -124,6 +124,11 @@ pub enum Error {
     RosterSilent,
     #[error("the network is at version {0}, which this release does not speak: plan with a later one")]
     TooOld(keelway_roster::version::Version),
+    #[error(
+        "the network is at version {version}, which the release on {nodes} does not speak: install a later one \
+         there, and repeat this"
+    )]
+    LeftBehind { nodes: Named, version: keelway_roster::version::Version },
     #[error("the roster refuses the plan ({0}): plan again")]
     RosterRefuses(Refusal),
     #[error(

@@ -5,11 +5,13 @@
 
 use crate::backup::Entries;
 use crate::unapplied::{Committed, Unapplied};
+use crate::withheld::Withheld;
 use borsh::BorshSerialize;
 use keelway_format::{Certified, Era, Hash, Hashed, Head, NsId, Prefix, PrefixMap, Seq, Time};
 use keelway_log::{Folded, Log};
+use keelway_marks::rule;
 use keelway_store::{self as store, Disk, Folding, StoreError, Stored};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 const LISTED_AT_ONCE: usize = 2048;
 
@@ -135,9 +137,29 @@ impl Holding {
     }
 }
 
+/// What a node holds in one range beyond its copies, as its backups note it.
+#[derive(Default)]
+pub struct Beyond {
+    pub withheld: Vec<Withheld>,
+    pub unsettled: Vec<Committed>,
+}
+
+impl Beyond {
+    /// Ends a digest. The result is the same once a decree has stopped the node's replicas.
+    pub(crate) fn add_to(self, digest: &mut Hash) {
+        let mut all = BTreeMap::from_iter(self.withheld.into_iter().map(|one| (one.ns, one)));
+        let tails = Vec::from_iter(Withheld::of_tails(0, self.unsettled, |ns| all.get(&ns)));
+        all.extend(tails.into_iter().map(|one| (one.ns, one)));
+        for Withheld { ns, size, tail, handovers, heirs, .. } in all.into_values() {
+            *digest = crate::hash("keelway tail", &(*digest, ns, size, tail, handovers, heirs));
+        }
+    }
+}
+
 /// Adds a few thousand of the disk's namespaces from `from` on to `digest`, and returns it and where to go on.
 pub fn holdings(
     (disk, unapplied): (&Disk, &Unapplied),
+    beyond: Beyond,
     range: &Range,
     from: NsId,
     mut digest: Hash,
@@ -148,6 +170,9 @@ pub fn holdings(
         if holding.size > 0 {
             holding.add_to(&mut digest);
         }
+    }
+    if next.is_none() && rule("recover.holdings_cover_tails") {
+        beyond.add_to(&mut digest);
     }
     Ok((digest, next))
 }

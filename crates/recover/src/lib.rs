@@ -22,14 +22,14 @@ pub use apply::{Applied, apply};
 pub use backup::{Backup, Source};
 pub use error::{Doubts, Error, Named, Stopped};
 pub use frames::FileError;
-pub use holdings::{Range, holdings};
+pub use holdings::{Beyond, Range, holdings};
 pub use network::{Endurance, Network};
 pub use plan::{
     Earlier, Findings, Options, PassedOver, Plan, Rulings, Tail, Taken, Totals, Unsettled, is_plan, plan,
 };
 pub use seed::{Piece, SeedPart};
 pub use unapplied::{Committed, Unapplied, UnfiledHeads};
-pub use withheld::{LastWords, Withheld};
+pub use withheld::{LastWords, TAIL_BYTES, Withheld};
 
 use keelway_format::Hash;
 use sha2::{Digest, Sha256};

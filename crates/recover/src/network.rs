@@ -7,6 +7,8 @@ use keelway_format::{
     Decline, Decreed, Directory, Entry, Era, Handover, Hash, NodeInfo, NsId, Prefix, PublicKey, SecretKey,
     Verdict, Write,
 };
+use keelway_marks::rule;
+use keelway_roster::version::{V0_7, Version};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -254,6 +256,23 @@ impl<N: Network> Caller<'_, N> {
             true => Ok(()),
             false => Err(Error::Silent(named(silent.into_iter().map(|at| nodes[at])))),
         }
+    }
+
+    /// Fails unless the releases of these nodes speak `version`. One that a raise has left behind could read neither the
+    /// seed nor the roster, and would stop a recovery halfway.
+    pub fn check_releases(&mut self, nodes: &[&NodeInfo], version: Version) -> Result<(), Error> {
+        let asked = nodes.iter().filter(|_| version >= V0_7 && rule("recover.plans_refuse_old_releases"));
+        let mut laggards = Vec::new();
+        let silent = self.converse(asked.map(|node| (*node, Step::RELEASE)).collect(), |at, answer| {
+            laggards.extend(
+                (!matches!(answer, Answer::Speaks(spoken) if spoken >= version)).then_some(nodes[at]),
+            );
+            Ok(Next::Done)
+        })?;
+        if !silent.is_empty() {
+            return Err(Error::Silent(named(silent.into_iter().map(|at| nodes[at]))));
+        }
+        if laggards.is_empty() { Ok(()) } else { Err(Error::LeftBehind { nodes: named(laggards), version }) }
     }
 
     /// What these nodes hold in the new committees' ranges, wherever that is anything.

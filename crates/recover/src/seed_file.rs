@@ -7,6 +7,7 @@ use crate::frames::{FrameReader, FrameWriter, Kind};
 use crate::seed::{self, Piece, SeedPart};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Decree, DecreeProof, Directory, Handover, Hash, Prefix, PublicKey, limits};
+use keelway_roster::version::{FIRST, V0_7, Version};
 use std::collections::BTreeMap;
 use std::io::{self, Read, Seek};
 use std::sync::Arc;
@@ -22,6 +23,8 @@ enum Record {
     Part(Prefix, Vec<Piece>),
     Source(Prefix, Hash, Coverage),
     End,
+    /// The network's, if that is 13 or later.
+    Version(Version),
 }
 
 /// How much a seed keeps of what one backup holds in its range.
@@ -52,7 +55,11 @@ pub(crate) struct SeedWriter<W> {
 }
 
 impl<W: io::Write> SeedWriter<W> {
-    pub fn new(out: W, courier: PublicKey, directory: &Directory) -> Result<Self, Error> {
+    pub fn new(
+        out: W,
+        (courier, version): (PublicKey, Version),
+        directory: &Directory,
+    ) -> Result<Self, Error> {
         let mut writer = Self {
             out,
             frames: FrameWriter::new(SEEDS),
@@ -60,6 +67,9 @@ impl<W: io::Write> SeedWriter<W> {
             contents: BTreeMap::new(),
         };
         writer.put(&Record::Start(courier))?;
+        if version >= V0_7 {
+            writer.put(&Record::Version(version))?;
+        }
         directory.decrees().try_for_each(|known| writer.put(&Record::Decree(known.proof.clone())))?;
         directory.handovers().try_for_each(|one| writer.put(&Record::Handover(Box::new(one.clone()))))?;
         Ok(writer)
@@ -112,6 +122,8 @@ pub(crate) struct Seeds<R> {
     /// Each part's offset and the next one's hash, by its own hash.
     parts: BTreeMap<Hash, (u64, Hash)>,
     pub sources: Sources,
+    /// What the nodes' releases must speak.
+    pub version: Version,
 }
 
 impl<R: Read + Seek> Seeds<R> {
@@ -122,8 +134,10 @@ impl<R: Read + Seek> Seeds<R> {
             return Err(Error::OtherSeed);
         }
         let (mut sources, mut found) = (Sources::new(), BTreeMap::<Prefix, (Vec<u64>, Vec<Hash>)>::new());
+        let mut version = FIRST;
         loop {
             match frames.next()? {
+                Record::Version(found) => version = found,
                 Record::Decree(proof) if directory.learn_decree(&proof).is_ok() => {}
                 Record::Handover(handover) if directory.learn(&handover).is_ok() => {}
                 Record::Part(committee, pieces) => {
@@ -148,7 +162,7 @@ impl<R: Read + Seek> Seeds<R> {
             parts
                 .extend(offsets.into_iter().zip(links.windows(2)).map(|(at, pair)| (pair[0], (at, pair[1]))));
         }
-        Ok(Self { frames, parts, sources })
+        Ok(Self { frames, parts, sources, version })
     }
 
     /// The part that has this hash, if there is one.

@@ -4,12 +4,15 @@
 //! writes. So a seed takes them apart from the log. They get their own numbers and stamps just before the entry that
 //! resumes the namespace, which [says](keelway_format::Body::kept) that its era begins with them.
 
+use crate::Committed;
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{Era, Hash, NsId, Owners, Run, Seq, Setting, Time};
 use std::collections::BTreeMap;
 
-/// The most that one namespace's runs may weigh. They share a batch with other writes, and that must fit a message.
-const BYTES: usize = 4 << 20;
+/// The most that a leader lets one namespace's uncommitted runs weigh. See [`Withheld::weight`].
+pub const TAIL_BYTES: usize = 6 << 20;
+/// The most that a tail and its handovers may weigh. They are one batch, which must fit a message.
+const BYTES: usize = TAIL_BYTES + (1 << 20);
 const SECTION_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,11 +65,36 @@ impl LastWords {
 }
 
 impl Withheld {
+    /// What a replica of `era` leaves of each namespace if it stops with these `unsettled` entries. `held` gives what
+    /// its node withholds already. A tail takes the place of that only once the log has gone on, and keeps its bar.
+    pub fn of_tails<'a>(
+        era: Era,
+        unsettled: impl IntoIterator<Item = Committed>,
+        held: impl Fn(NsId) -> Option<&'a Self>,
+    ) -> impl Iterator<Item = Self> {
+        let mut tails = BTreeMap::<NsId, Self>::new();
+        for Committed { ns, first, run, .. } in unsettled {
+            let size = first.saturating_sub(1);
+            tails.entry(ns).or_insert(Self { ns, era, size, kept: size, ..Self::default() }).tail.push(run);
+        }
+        tails.into_values().filter_map(move |mut tail| {
+            let held = held(tail.ns);
+            tail.heirs = held.and_then(|held| held.heirs.clone());
+            tail.shorten();
+            held.is_none_or(|held| held.size < tail.size).then_some(tail)
+        })
+    }
+
+    /// What a run counts for in the batch that releases it.
+    pub fn weight(run: &Run) -> usize {
+        run.weight() + SECTION_BYTES
+    }
+
     /// Drops the last of its tail, and then of its handovers, until they fit one batch.
     pub fn shorten(&mut self) {
         let mut room = Some(BYTES);
         let mut fits = |run: &Run| {
-            room = room.and_then(|room| room.checked_sub(run.weight() + SECTION_BYTES));
+            room = room.and_then(|room| room.checked_sub(Self::weight(run)));
             room.is_some()
         };
         self.handovers.retain(&mut fits);
@@ -94,11 +122,14 @@ mod tests {
     use super::*;
 
     #[test]
-    #[ignore = "open: tail-is-cut-short"]
-    fn a_tail_keeps_all_the_batches_that_can_be_in_flight() {
-        let run = Run { time: Time(0), count: 1, writes: vec![0; 1 << 20].into() };
-        let mut withheld = Withheld { tail: vec![run; 16], ..Withheld::default() };
-        withheld.shorten();
-        assert_eq!(withheld.tail_entries(), 16);
+    fn a_stopped_replica_leaves_its_tail_beside_an_earlier_bar_and_not_in_place_of_a_frozen_logs() {
+        let (ns, run) = (NsId::default(), Run { time: Time(0), count: 1, writes: vec![0].into() });
+        let left = |held: &Withheld| {
+            let unsettled = Committed { ns, first: 6, run: run.clone(), old_through: 0 };
+            Vec::from_iter(Withheld::of_tails(1, [unsettled], |_| Some(held)))
+        };
+        let bar = Withheld { era: 1, heirs: Some(vec![Hash([7; 32])]), ..Withheld::default() };
+        assert_eq!(left(&bar), [Withheld { size: 5, kept: 5, tail: vec![run.clone()], ..bar.clone() }]);
+        assert_eq!(left(&Withheld { size: 5, ..bar }), []);
     }
 }

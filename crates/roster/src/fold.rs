@@ -141,6 +141,14 @@ impl Roster {
             (_, Author::Key(signer), Some(record)) if self.check(signer, &record).is_ok() => {
                 self.record(signer, record, entry.time)
             }
+            (_, Author::Owners, Some(record))
+                if let Some((signer, listing)) = record.repeated_listing()
+                    && is_stewards
+                    && self.version() >= crate::version::V0_7
+                    && self.check(signer, &listing).is_ok() =>
+            {
+                self.record(signer, listing, entry.time)
+            }
             (_, Author::Owners, Some(Record::Handovers(handovers))) => {
                 Folded { handovers, ..Folded::default() }
             }

@@ -59,6 +59,17 @@ impl Record {
         )
     }
 
+    /// Whether it is an operator's word on its own name or nodes.
+    pub fn is_listing(&self) -> bool {
+        matches!(self, Self::Name(_) | Self::Node(_) | Self::Standing(..))
+    }
+
+    /// The listing that it repeats from a survivor's tail, with its signer. That counts from version 13 on.
+    pub fn repeated_listing(&self) -> Option<(PublicKey, Self)> {
+        let Self::Repeated { author: Author::Key(signer), record, .. } = self else { return None };
+        Some((*signer, decode(record).ok().filter(Self::is_listing)?))
+    }
+
     /// The version from which this kind counts. An older release skips it, so before that every node must.
     pub fn since(&self) -> Version {
         match self {

@@ -61,6 +61,12 @@ pub struct DraftPlan {
     seed: Vec<u8>,
 }
 
+impl DraftPlan {
+    pub fn era(&self) -> Era {
+        self.plan.decree().era
+    }
+}
+
 /// A plan that the steward has signed.
 #[derive(Clone)]
 pub struct SignedPlan {

@@ -76,8 +76,6 @@ pub(crate) enum Event {
     /// Part of a long message from the first node has reached the second.
     Trickle(usize, usize),
     Start(usize),
-    /// The node has said that its release is too old, and its operator sees that.
-    Outgrown(usize, &'static str),
     Poll(Life),
     RunJobs(Life),
     Done(Life, Box<Done>),
@@ -300,10 +298,6 @@ impl World {
             Event::Ended(socket) => self.ended(socket),
             Event::Trickle(from, to) => self.trickle(from, to),
             Event::Start(node) => self.start(node),
-            Event::Outgrown(node, why) if self.plan.old_nodes.contains(&node) => {
-                self.replace_release(node, why.into())
-            }
-            Event::Outgrown(..) => {}
             Event::Poll(life) if self.is_alive(life) => self.poll_if_due(life.node),
             Event::RunJobs(life) if self.is_alive(life) => self.run_jobs(life.node),
             Event::Done(life, done) if self.is_alive(life) => self.feed(life.node, Input::Done(*done)),
@@ -336,7 +330,9 @@ impl World {
             keelway_core::Event::Rejected { why, .. }
                 if why.contains("install a later release") && self.plan.old_nodes.contains(&node) =>
             {
-                return self.after(Duration::ZERO, Event::Outgrown(node, why));
+                // It runs on, as a real one does, until its copy of the roster stops it.
+                keelway_marks::mark("sim.old_release_rejects_a_batch");
+                None
             }
             keelway_core::Event::Rejected { why, .. } if !self.has_faulty_build => {
                 Some(Failure::Rejected { node, why })

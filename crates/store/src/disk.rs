@@ -96,6 +96,10 @@ pub(crate) fn spare_bytes(files: &dyn Files) -> Result<u64> {
     Ok(files.free_bytes()?.saturating_sub(u64::from(files.segment_bytes() / 4)))
 }
 
+/// No row has this key. Once it is deleted, the index rewrites its files in the background, so that they no longer hold
+/// any value that has been deleted so far.
+pub(crate) const PURGE: &[u8] = b"~";
+
 /// Rows to put, or with None to delete.
 pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 

@@ -55,6 +55,8 @@ pub struct Update {
     pub strays: Vec<Stray>,
     /// The caller's own rows, to put or with None to delete. The last for a key counts.
     pub meta: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    /// Whether some row that it deletes holds payloads, which must leave the index's files too.
+    pub purges: bool,
     /// The first record that [`crate::open`] must return from now on.
     pub replay_from: Pos,
     /// Whether the update must be durable on return. Any stop loses those since the last checkpoint.
@@ -94,6 +96,7 @@ impl Update {
         heads::file(&mut step, self.heads)?;
         self.leaves.into_iter().try_for_each(|(ns, leave)| crate::leave::file(&mut step, ns, leave))?;
         step.changes.extend(self.meta.into_iter().map(|(key, value)| (Key::meta(&key).0, value)));
+        step.changes.extend(self.purges.then(|| (crate::disk::PURGE.to_vec(), None)));
         (step.state.epoch, step.state.replay_from) = (self.epoch, self.replay_from);
         step.commit(self.sync)?;
         if self.checkpoint { disk.index.begin_checkpoint() } else { Ok(()) }

@@ -14,7 +14,7 @@ use keelway_member::messages::batch::{Batch, Op};
 use keelway_member::messages::record::{Checkpoint, Row};
 use keelway_member::replica::{Replica, Saved};
 use keelway_recover::backup::Note;
-use keelway_recover::{Backup, Committed, Range, Source, Unapplied};
+use keelway_recover::{Backup, Beyond, Committed, Range, Source, Unapplied};
 use keelway_roster::version::{LATEST, V0_7, founded_at};
 use keelway_store::{Disk, StoreError};
 use std::collections::BTreeMap;
@@ -198,6 +198,13 @@ pub(crate) fn unapplied(range: &Range, committees: &Committees, host: &Host) -> 
         doubted.for_each(|entries| unapplied.add_doubted(&entries));
     }
     unapplied
+}
+
+/// What a backup that was begun now would note beside `unapplied`, which is of the same `range`.
+pub(crate) fn beyond(range: &Range, unapplied: &Unapplied, host: &Host) -> Beyond {
+    let withheld = host.upkeep.withheld.within(range.prefix.ids()).filter(|one| range.holds(one.ns));
+    let unsettled = unapplied.unsettled.iter().filter(|_| host.version() >= V0_7);
+    Beyond { withheld: withheld.cloned().collect(), unsettled: unsettled.cloned().collect() }
 }
 
 pub(crate) fn unsettled_by(replica: &Replica, host: &Host) -> impl Iterator<Item = Committed> {

@@ -9,7 +9,7 @@ use crate::report::Report;
 use crate::{print, print::Out};
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use keelway_client::{AppChange, AppError, ReadError, Swept};
+use keelway_client::{AppChange, AppError, Changes, Swept};
 use keelway_format::{Change, Era, NsId};
 use serde_json::json;
 
@@ -64,21 +64,30 @@ impl Args {
 
 async fn resume_app(context: &Context, out: &mut Out, catalog: NsId, name: &str, open: bool) -> Result<Exit> {
     let (signer, client, mut tally) = (&context.signer()?, context.client()?, Tally::default());
-    // The catalog's resumption may repeat a change of owners, after which this key may not read it. Only this key can
-    // repeat that change in the namespaces, so it reads the list and the rights first.
-    let (app, nothing_new) = (client.app(catalog, &signer.key), AppChange::default());
-    let listed: Vec<_> = listings(context, kept(catalog)).await?.collect().await;
-    let before = app.sweep(&nothing_new).await;
-    let itself =
-        client.resume(catalog, &signer.key, open).await.map_err(|error| AppError::Read(catalog, error));
-    let itself = itself.map(|written| written.map_or(Swept::Settled, Swept::from));
-    tally.say(out, Said::of(itself, catalog, name, &signer.name))?;
-    // It may also have repeated a ban.
-    let swept = match app.sweep(&nothing_new).await {
-        Err(AppError::Read(_, ReadError::NotReader | ReadError::Frozen { .. })) => before,
-        after => after,
+    let resume_catalog = async || {
+        let itself = client.resume(catalog, &signer.key, open).await;
+        let itself = itself.map(|written| written.map_or(Swept::Settled, Swept::from));
+        Said::of(itself.map_err(|error| AppError::Read(catalog, error)), catalog, name, &signer.name)
     };
-    let swept = &swept.map_err(unread)?;
+    // The catalog comes first, since its resumption can save withheld listings and repeat bans. But a step after which
+    // this key may not read it waits until the namespaces have had theirs.
+    let (era, mut steps) = client.resumption(catalog, (&*signer.key).into(), open).await.unwrap_or_default();
+    let parting = steps.iter().position(|step| match step {
+        Change::SetOwners(new) => new.threshold > 1 || !new.keys.contains(&signer.key.public()),
+        other => *other == Change::Delete,
+    });
+    steps.truncate(parting.unwrap_or(0));
+    if parting.is_none() {
+        tally.say(out, resume_catalog().await)?;
+    } else if !steps.is_empty() {
+        let written = client.change_all(catalog, &signer.key, &Changes::new(steps).in_era(era)).await;
+        if written.saved().is_err() {
+            return Report::new(&written, None, Some(&signer.name)).show(out);
+        }
+    }
+    let listed: Vec<_> = listings(context, kept(catalog)).await?.collect().await;
+    let (app, nothing_new) = (client.app(catalog, &signer.key), AppChange::default());
+    let swept = &app.sweep(&nothing_new).await.map_err(unread)?;
     let results = sweep::in_order(
         stream::iter(listed),
         POLICIES_IN_FLIGHT,
@@ -91,6 +100,9 @@ async fn resume_app(context: &Context, out: &mut Out, catalog: NsId, name: &str,
     let mut results = std::pin::pin!(results);
     while let Some(said) = results.try_next().await? {
         tally.say(out, said)?;
+    }
+    if parting.is_some() {
+        tally.say(out, resume_catalog().await)?;
     }
     out.flush()?;
     if open {

@@ -352,6 +352,25 @@ fn bad_files_and_a_second_plan_for_one_era_are_refused() {
 }
 
 #[test]
+fn a_steward_signs_no_plan_that_leaves_out_one_which_its_home_has_signed_or_applied() {
+    let shell = Shell::with_network(3);
+    shell.ok(&format!("{CREATE}; kill -KILL $(cat home/dev/node[23]/node.pid)"));
+    eventually(&shell, "keelway status >/dev/null; test $? = 4");
+    shell.ok(&on("node1", "--replace"));
+    let plan = "keelway recover plan node1.kwb --lost-silent --out plan --replace --timeout 2s";
+    // The planner is another steward, whose home has no plans.
+    let ignorant =
+        |flags: &str| format!("mv home/plans kept; {plan} {flags}; rm -r home/plans; mv kept home/plans");
+    let sign = "keelway sign plan --key steward";
+    shell.ok(&format!("{plan}; {sign}; {}", ignorant("--never-applied 2")));
+    shell.fails(3, sign, "leaves out the one for era 1, which you have signed");
+    shell.ok(&ignorant("--never-applied 1"));
+    shell.ok("for file in home/plans/*/era-1-*.plan; do touch ${file%plan}begun; done");
+    shell.fails(3, sign, "leaves out the one for era 1, which you have applied");
+    shell.ok(&format!("rm home/plans/*/*.begun; {sign}"));
+}
+
+#[test]
 fn the_page_is_short() {
     assert!(PAGE.split_whitespace().count() < 700);
 }

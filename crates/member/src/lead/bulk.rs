@@ -13,6 +13,7 @@ use crate::Tuning;
 use keelway_flow::{Budget, Rate};
 use keelway_format::NsId;
 use keelway_marks::rule;
+use keelway_raft::Index;
 use std::time::Duration;
 
 /// The room grows by its first size for each this much of the quickest flight, so that distance does not cap
@@ -57,8 +58,9 @@ impl Lead {
         (tuning.bulk_flight_bytes * (1 + steps as usize)).checked_sub(flying + drafted_bytes)
     }
 
-    pub(super) fn resume_bulk(&mut self, tuning: &Tuning) {
-        if self.queues.has_aside() && self.room_for_bulk(0, tuning).is_some() {
+    pub(super) fn resume_bulk(&mut self, commit: Index, tuning: &Tuning) {
+        self.full_at.take_if(|at| *at < commit);
+        if self.queues.has_aside() && self.full_at.is_none() && self.room_for_bulk(0, tuning).is_some() {
             self.queues.resume();
         }
     }

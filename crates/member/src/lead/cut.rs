@@ -6,6 +6,7 @@ use super::heads::Due;
 use super::queue::Queue;
 use super::recheck::Recheck;
 use super::sites::{Map, Whereabouts};
+use super::tails::Tails;
 use super::thaw::{self, Thaw};
 use super::time::Stamp;
 use crate::Tuning;
@@ -28,7 +29,7 @@ use keelway_log::Decision;
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, OVERHEAD_BYTES, Question, What, is_revocation};
 use keelway_raft::Index;
-use keelway_recover::Withheld;
+use keelway_recover::{TAIL_BYTES, Withheld};
 use keelway_roster::version::Version;
 use keelway_store::Growth;
 use std::sync::Arc;
@@ -151,6 +152,7 @@ impl Lead {
         let turns = self.queues.start_round(stamp.time, now).min(MAX_SECTIONS);
         let fair = self.queues.fair_share(host.tuning.batch_bytes, MAX_SECTIONS);
         let fair = fair.filter(|_| rule("core.unused_shares_are_passed_on")).unwrap_or(0);
+        let tails = Tails::of(replica);
         for turn in 0..turns {
             let Some(room) = host.tuning.batch_bytes.checked_sub(draft.bytes) else { break };
             let (ns, mut queue) = self.queues.take_turn().expect("it was counted");
@@ -162,7 +164,9 @@ impl Lead {
             let (is_bulk, before) = (self.company.is_bulk(ns, &queue, &host.tuning, now), draft.writes.len());
             let allowed =
                 if is_bulk { self.room_for_bulk(draft.answers.bulk_bytes, &host.tuning) } else { Some(room) };
-            let allowed = allowed.max(queue.urgent_share());
+            let room_in_tail = tails.room_for(ns);
+            self.full_at = room_in_tail.map_or(Some(replica.raft.commit()), |_| self.full_at);
+            let allowed = allowed.min(room_in_tail).max(queue.urgent_share());
             let Some(share) = allowed.map(|allowed| allowed.min(fair.clamp(room / (turns - turn), room)))
             else {
                 self.queues.set_aside(ns, queue);
@@ -187,6 +191,14 @@ impl Lead {
                 .and_then(|withheld| Thaw::of(withheld, queue.writes().next()?, &host.spaces.tip(ns)?.log));
             let ready =
                 ready && thaw.as_ref().is_none_or(|thaw| host.spaces.prepare(ns, committee, thaw.writes()));
+            // A long tail leaves no room in its batch for anything else.
+            if thaw
+                .as_ref()
+                .is_some_and(|thaw| ready && thaw.bytes() > room && !draft.header.sections.is_empty())
+            {
+                self.queues.set_aside(ns, queue);
+                break;
+            }
             if let Some((thaw, tip)) = thaw.filter(|_| ready).zip(host.spaces.tip(ns))
                 && let Some(ask) = draft.thaw(&thaw, &mut queue, committee, tip)
             {
@@ -248,7 +260,8 @@ impl Lead {
             .header
             .ops
             .extend(width_ms.filter(|_| !draft.growths.is_empty()).map(|width_ms| Op::Unsure { width_ms }));
-        for op in self.take_ops().into_iter().filter_map(|op| stamp.bear_out(op)) {
+        let ops = if draft.bytes > TAIL_BYTES / 2 { Vec::new() } else { self.take_ops() };
+        for op in ops.into_iter().filter_map(|op| stamp.bear_out(op)) {
             if matches!(op, Op::Trim { ns, retention, .. } if retention_at_tip(ns, host) != retention)
                 && rule("core.lifted_retention_drops_nothing")
             {

@@ -24,6 +24,7 @@ mod shares;
 mod sites;
 pub(crate) mod steadiness;
 mod steer;
+mod tails;
 mod thaw;
 mod time;
 
@@ -71,6 +72,8 @@ pub struct Lead {
     ops: Vec<Op>,
     polls: floors::Polls,
     flights: VecDeque<Flight>,
+    /// The commit index at which some namespace was set aside for the length of its [tail](tails).
+    full_at: Option<Index>,
     pacing: Pacing,
     /// The credit that it grants to gateways.
     pool: Pool<PublicKey>,
@@ -119,6 +122,7 @@ impl Lead {
             ops: Vec::new(),
             polls: Default::default(),
             flights: VecDeque::new(),
+            full_at: None,
             pacing: Pacing::new(throttle.pace(), now),
             pool: Pool::new(throttle.credit_bytes as usize, now),
             shares: Default::default(),
@@ -286,7 +290,7 @@ impl Lead {
         self.measure_own_distances(replica, host);
         self.seek_shortest_path(replica, host);
         self.review_steadiness(replica, host);
-        self.resume_bulk(&host.tuning);
+        self.resume_bulk(replica.raft.commit(), &host.tuning);
         self.ask_for_floors(replica, host);
         self.release_checked(replica, host);
         self.end_doubt(replica, host);

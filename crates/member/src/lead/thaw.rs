@@ -119,6 +119,10 @@ impl Thaw {
         Some(Self { writes, last_words: withheld.last_words.clone() })
     }
 
+    pub fn bytes(&self) -> usize {
+        self.writes().map(|write| write.encoded_len()).sum()
+    }
+
     /// Those whose IDs must be looked up.
     pub fn writes(&self) -> impl Iterator<Item = &Hashed> {
         self.writes.iter().map(|(_, write, _)| write)

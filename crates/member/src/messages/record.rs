@@ -274,6 +274,10 @@ impl Row {
             Withheld(_) => keelway_roster::version::V0_7,
         }
     }
+
+    pub fn holds_payloads(&self) -> bool {
+        matches!(self, Self::Unsettled(..) | Self::Unapplied(..) | Self::Withheld(_))
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -300,21 +300,24 @@ pub(crate) fn changes(entry: &Entry) -> &[Change] {
     entry.write.body.action.changes()
 }
 
-/// Adds a later policy entry to `setters`, which keeps only the latest to set each limit of the retention.
-/// A deletion sets both.
+/// Adds a later policy entry to `setters`, which keeps only what [`Upkeep::heed`] needs: the latest to set each limit of
+/// the retention or the recovery commitment, and the first to resume the latest era.
 pub fn keep_setter(setters: &mut Vec<Entry>, entry: &Entry) {
-    let limits = |entry: &Entry| {
+    let fields = |entry: &Entry| {
+        let has = |is_it: &dyn Fn(&Change) -> bool| u8::from(changes(entry).iter().any(is_it));
         let sets = |is_it: fn(&Setting) -> bool| {
-            changes(entry)
-                .iter()
-                .any(|change| *change == Change::Delete || change.settings().iter().any(is_it))
+            has(&|change| *change == Change::Delete || change.settings().iter().any(is_it))
         };
-        u8::from(sets(|one| matches!(one, Setting::MaxAge(_))))
-            | u8::from(sets(|one| matches!(one, Setting::MaxBytes(_)))) << 1
+        let thaws = u8::from(entry.write.resumed_era().is_some()) << 2 | has(&Withholdings::ends_bar) << 3;
+        sets(|one| matches!(one, Setting::MaxAge(_)))
+            | sets(|one| matches!(one, Setting::MaxBytes(_))) << 1
+            | if rule("core.catch_up_heeds_a_resumption") { thaws } else { 0 }
     };
-    let new = limits(entry);
+    let era = entry.write.resumed_era();
+    let is_resumed = setters.iter().any(|earlier| earlier.write.resumed_era() >= era);
+    let new = fields(entry) & !(u8::from(is_resumed) << 2);
     if new != 0 {
-        setters.retain(|earlier| limits(earlier) & !new != 0);
+        setters.retain(|earlier| fields(earlier) & !new != 0);
         setters.push(entry.clone());
     }
 }

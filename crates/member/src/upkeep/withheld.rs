@@ -40,6 +40,11 @@ impl Withholdings {
         }
     }
 
+    /// Whether this change, if it follows the resumption, ends the bar to former recovery keys.
+    pub fn ends_bar(change: &Change) -> bool {
+        matches!(change, Change::Recover(_)) || change.recovery().is_some()
+    }
+
     /// Acts on a newly committed policy entry. The bar to former recovery keys stays until the log names others.
     pub(super) fn heed(&mut self, ns: NsId, entry: &Entry, storage: &mut Storage) {
         let Some(held) = self.0.get(&ns).filter(|held| entry.seq > held.size) else { return };

@@ -4,6 +4,7 @@
 //! era has begun gives its numbers again. So a plan goes by proof or by the stewards' word, and otherwise asks.
 
 use super::Plan;
+use super::file::Dropped;
 use super::roster::RosterCopy;
 use crate::error::{Doubts, Error};
 use keelway_format::{Decree, DecreeProof, Directory, Era, Prefix};
@@ -49,7 +50,7 @@ impl Proofs<'_> {
 }
 
 impl Earlier {
-    /// Teaches `directory` the decrees that are in force, and returns the next era.
+    /// Teaches `directory` the decrees that are in force, and returns the next era and those that it drops unproved.
     ///
     /// `lost_anyway` names the committees of a directory that the new plan would replace and seat freely. A decree that
     /// replaces just such committees, one for one, needs no answer. It counts as in force, so that its members are heard.
@@ -58,7 +59,7 @@ impl Earlier {
         proofs: &Proofs,
         lost_anyway: impl Fn(&Directory) -> BTreeSet<Prefix>,
         directory: &mut Directory,
-    ) -> Result<Era, Error> {
+    ) -> Result<(Era, Dropped), Error> {
         let (applied, signed) = (by_era(&self.applied), by_era(&self.signed));
         let held = directory.decrees().map(|known| known.decree.era);
         let begun = BTreeSet::from_iter(held.chain(applied.iter().map(|(decree, _)| decree.era)));
@@ -96,7 +97,16 @@ impl Earlier {
             }
         }
         let last = self.never_applied.iter().copied().fold(last, Era::max);
-        if doubts.is_empty() { Ok(last.saturating_add(1)) } else { Err(Error::InDoubt(Doubts(doubts))) }
+        if !doubts.is_empty() {
+            return Err(Error::InDoubt(Doubts(doubts)));
+        }
+        let remembered = applied.iter().chain(&signed).map(|(decree, _)| decree);
+        let disproved = remembered.filter(|decree| proofs.rule_out(decree) || overruled.contains(decree));
+        let disproved = BTreeSet::from_iter(disproved.map(|decree| decree.era));
+        // The signers of a decree in force have been asked about the eras before it.
+        let first = directory.decrees().map(|known| known.decree.era + 1).max().unwrap_or(1);
+        let dropped = (first..=last).filter(|era| !disproved.contains(era));
+        Ok((last.saturating_add(1), dropped.map(|era| (era, self.never_applied.contains(&era))).collect()))
     }
 
     /// Has `roster` take what each plan in force was to write again before its decree, unless it holds that decree.

@@ -4,10 +4,11 @@ use crate::error::Error;
 use crate::frames::{FileError, FrameReader, FrameWriter, Kind};
 use borsh::{BorshDeserialize, BorshSerialize};
 use keelway_format::{
-    Action, Author, Change, Decree, DecreeProof, FirstPolicy, Hashed, NodeInfo, NsId, Owners, PublicKey,
+    Action, Author, Change, Decree, DecreeProof, Era, FirstPolicy, Hashed, NodeInfo, NsId, Owners, PublicKey,
     Role, SecretKey, Time, Write, decode,
 };
 use keelway_roster::{Lasting, Record};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const PLAN: Kind = Kind { magic: *b"keelwayp", name: "plan" };
@@ -19,7 +20,12 @@ pub struct Plan {
     /// Writes to the roster, in order, each with the same signers. The last is the decree.
     pub(crate) writes: Vec<Write>,
     decree: Decree,
+    /// The earlier eras that it takes never to have begun, with no proof.
+    pub(crate) dropped: Dropped,
 }
+
+/// Each era, with whether the planner said that its plan was never applied. Otherwise it knew of no such plan.
+pub(crate) type Dropped = BTreeMap<Era, bool>;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Head {
@@ -41,8 +47,9 @@ pub fn is_plan(start: &[u8]) -> bool {
 }
 
 fn repeated_in(write: &Write) -> Option<Record> {
-    let said = Lasting::said(decode(write.payload()?).ok()?, Author::Owners, Time(0));
-    said.map(|said| said.record)
+    let record: Record = decode(write.payload()?).ok()?;
+    let listing = record.repeated_listing().map(|(_, listing)| listing);
+    listing.or_else(|| Lasting::said(record, Author::Owners, Time(0)).map(|said| said.record))
 }
 
 impl Plan {
@@ -51,12 +58,11 @@ impl Plan {
         let (last, before) = writes.split_last()?;
         let decree = Decree::of(last).filter(Decree::is_well_formed)?;
         let repeated = Vec::from_iter(before.iter().filter_map(repeated_in));
-        let is_heir = |change: &Change| {
-            repeated.iter().any(|record| match *record {
-                Record::OperatorKey { new, .. } => *change == keelway_roster::admission(new),
-                Record::NodeKey { new, .. } => {
-                    *change == Change::Grant { role: Role::Writer, keys: vec![new] }
-                }
+        let lets_node_write = |change: &Change| {
+            let grant = |key| Change::Grant { role: Role::Writer, keys: vec![key] };
+            repeated.iter().any(|record| match record {
+                Record::NodeKey { new, .. } => *change == grant(*new),
+                Record::Node(info) => *change == grant(info.key),
                 _ => false,
             })
         };
@@ -64,8 +70,8 @@ impl Plan {
             Action::Create(first) => **first == *head.founding,
             Action::Change(change) => {
                 matches!(**change, Change::Resume { era, open: true } if era <= decree.era)
-                    || matches!(**change, Change::Revoke { .. })
-                    || is_heir(change)
+                    || matches!(**change, Change::Revoke { .. } | Change::Grant { role: Role::Inviter, .. })
+                    || lets_node_write(change)
             }
             Action::Data { .. } => {
                 let record = write.payload().and_then(|payload| decode(payload).ok());
@@ -84,7 +90,7 @@ impl Plan {
             && writes.iter().all(is_sound)
             && SecretKey::from_seed(head.courier).public() == decree.courier
             && members.all(|(member, _)| head.nodes.iter().any(|node| node.key == member.node));
-        fits.then_some(Self { head, writes, decree })
+        fits.then_some(Self { head, writes, decree, dropped: Dropped::new() })
     }
 
     /// The keys that it revokes in the roster, since its backups show that they were revoked before.
@@ -95,7 +101,15 @@ impl Plan {
         })
     }
 
-    /// The roster's lasting records that it writes again, since the roster's backups lack them.
+    /// The operators that it admits, for the same reason.
+    pub fn admitted(&self) -> impl Iterator<Item = &PublicKey> {
+        self.writes.iter().flat_map(|write| match write.body.action.changes() {
+            [Change::Grant { role: Role::Inviter, keys }] => &keys[..],
+            _ => &[],
+        })
+    }
+
+    /// The roster's lasting or last records that it writes again, since the roster's backups lack them.
     pub fn repeated(&self) -> impl Iterator<Item = Record> {
         self.writes.iter().filter_map(repeated_in)
     }
@@ -114,15 +128,25 @@ impl Plan {
         let mut frames = FrameReader::open(bytes, PLAN)?;
         let (head, count): (Head, u32) = frames.next()?;
         let writes = (0..count).map(|_| frames.next()).collect::<Result<_, _>>()?;
+        let dropped = if frames.end < bytes.len() as u64 { frames.next()? } else { Dropped::new() };
         frames.expect_end()?;
-        Self::new(head, writes).ok_or_else(|| frames.damaged())
+        Self::new(head, writes).map(|plan| Self { dropped, ..plan }).ok_or_else(|| frames.damaged())
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let mut frames = FrameWriter::new(PLAN);
         frames.put(&(&self.head, self.writes.len() as u32));
         self.writes.iter().for_each(|write| frames.put(write));
+        if !self.dropped.is_empty() {
+            frames.put(&self.dropped);
+        }
         frames.take()
+    }
+
+    /// Whether it would give the numbers of an earlier `era` again, for all that a steward knows who has signed that
+    /// era's plan, and has seen it begin or not.
+    pub fn ignores(&self, era: Era, has_begun: bool) -> bool {
+        self.dropped.get(&era).is_some_and(|is_said_unapplied| has_begun || !is_said_unapplied)
     }
 
     pub fn founding(&self) -> &Arc<FirstPolicy> {

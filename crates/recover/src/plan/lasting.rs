@@ -27,6 +27,8 @@ pub(super) enum Source {
     /// By its position.
     Backup(usize),
     Node(PublicKey),
+    /// A backup, among the entries that its node did not know to be committed.
+    Tail,
 }
 
 /// The signed records that the best backup lacks, each with the sources that show it.
@@ -97,7 +99,7 @@ impl Sightings {
         let has_witnesses = |sources: &BTreeSet<Source>| {
             let operators = sources.iter().filter_map(|source| match source {
                 Source::Node(node) => Some(listed.get(node)?.info.operator),
-                Source::Backup(_) => None,
+                Source::Backup(_) | Source::Tail => None,
             });
             BTreeSet::from_iter(operators).len() >= WITNESSES
         };

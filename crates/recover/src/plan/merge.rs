@@ -27,6 +27,7 @@ use keelway_format::{
     Time, Write, encode,
 };
 use keelway_marks::{mark, rule};
+use keelway_roster::version::{V0_7, Version};
 use splice::Offer;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -152,11 +153,14 @@ impl<R: Read + Seek> Backups<R> {
         }))
     }
 
-    /// The checked entries of the best copy of the roster.
-    pub fn roster(&mut self, directory: &Directory, spread: Spread) -> Result<Vec<Entry>, Error> {
+    /// The checked entries of the best copy of the roster, and its tail, of which only the signatures are checked.
+    pub fn roster(&mut self, directory: &Directory, spread: Spread) -> Result<[Vec<Entry>; 2], Error> {
+        let (mut tails, settled) = self.tails(directory);
+        let mut tails = tails.remove(&self.network).unwrap_or_default();
         let copies = self.ahead.get(&self.network).cloned().unwrap_or_default();
         let (mut checker, mut entries) = (Checker::new(directory, spread), Vec::new());
-        self.take_best(&copies, &mut checker, |data| {
+        let best = self.take_best(&copies, &mut checker, |data| {
+            tails.see_seeded(data);
             match data {
                 Data::Remains(part) => entries.extend_from_slice(&part.policy),
                 Data::Entries(more) => entries.extend(more.open().unwrap_or_default()),
@@ -164,7 +168,13 @@ impl<R: Read + Seek> Backups<R> {
             Ok(())
         })?;
         checker.finish().map_err(|fault| explain(&self.names, fault))?;
-        Ok(entries)
+        let Some(Chosen { claim, .. }) = best else { return Ok([entries, Vec::new()]) };
+        let whole = copies.iter().filter(|(_, copy)| copy.claim.is_meant_as_prefix_of(&claim));
+        let whole = Vec::from_iter(whole.map(|(at, copy)| (*at, copy)));
+        let settled = |at| settled.get(&(at, directory.owner(self.network).committee)).copied();
+        let runs = tails.best(&claim, &whole, settled);
+        let tail = Entries { first: claim.size + 1, runs, old_through: None }.open().unwrap_or_default();
+        Ok([entries, tail])
     }
 
     /// The revocations that `saved`, the best copy of the roster, lacks of its other copies.
@@ -283,19 +293,24 @@ impl<R: Read + Seek> Backups<R> {
     }
 
     /// Writes the seeds of the decree's committees, and fills in their hashes. The roster's ends with `rotations`.
-    /// `withholds` says whether the network's version lets its nodes hold entries back.
+    /// `version` is the network's.
     pub fn merge(
         mut self,
         (decree, pins): (&mut Decree, &super::decree::Pins),
-        (rotations, withholds): (&[Entry], bool),
+        (rotations, version): (&[Entry], Version),
         (directory, spread): (&Directory, Spread),
         out: impl io::Write,
     ) -> Result<(Taken, Sources), Error> {
-        let mut seeds = SeedWriter::new(out, decree.courier, directory)?;
+        let mut seeds = SeedWriter::new(out, (decree.courier, version), directory)?;
+        let withholds = version >= V0_7;
         let (mut checker, mut taken) = (Checker::new(directory, spread), Taken::default());
         taken.unjudged.append(&mut self.unjudged);
         let mut held = BTreeMap::<(Prefix, usize), (Hash, Coverage)>::new();
         let committees = PrefixMap::from_iter(decree.committees.iter().map(|new| (new.committee, new)));
+        let owner_of = |ns| {
+            let owner = committees.longest(ns).filter(|(_, new)| new.replaces(&Prefix::whole(ns)));
+            owner.map(|(committee, _)| *committee)
+        };
         let mut doubted = BTreeMap::<NsId, Revocations>::new();
         for note in self.notes().filter(|_| rule("recover.doubted_revocations_are_repeated")) {
             if let Note::Doubted(write) = note {
@@ -308,8 +323,7 @@ impl<R: Read + Seek> Backups<R> {
             self.ahead.entry(*ns).or_default();
         }
         while let Some((ns, copies)) = self.ahead.pop_first() {
-            let owner = committees.longest(ns).filter(|(_, new)| new.replaces(&Prefix::whole(ns)));
-            if let Some((&committee, _)) = owner {
+            if let Some(committee) = owner_of(ns) {
                 let (mut doubted, mut tails) = (
                     doubted.remove(&ns).filter(|_| ns != self.network),
                     tails.remove(&ns).unwrap_or_default(),
@@ -406,9 +420,15 @@ impl<R: Read + Seek> Backups<R> {
                 seeds.add(new.committee, Piece::Pin)?;
             }
         }
-        let sources =
-            held.into_iter().map(|((committee, _), (digest, coverage))| ((committee, digest), coverage));
-        let sources = sources.collect();
+        // A node that has nothing beyond its copies is heard in a backup that has more.
+        let mut sources = Sources::from_iter(
+            held.iter().map(|(&(committee, _), &(digest, kept))| ((committee, digest), kept)),
+        );
+        for (place, beyond) in self.beyond(owner_of) {
+            let (mut digest, coverage) = held.remove(&place).unwrap_or((Hash::default(), Coverage::All));
+            beyond.add_to(&mut digest);
+            sources.insert((place.0, digest), coverage);
+        }
         seeds.finish(decree, &sources)?;
         Ok((taken, sources))
     }

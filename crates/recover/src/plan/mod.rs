@@ -79,7 +79,7 @@ pub struct Findings {
     /// The nodes that are named lost, and answer.
     pub answering_lost: Named,
     pub unsettled: Vec<Unsettled>,
-    /// The roster's lasting records that it cannot take again, as it lacks their operators or nodes.
+    /// The roster's lasting or last records that it cannot take again, as it lacks their operators or nodes.
     pub unrepeated: Vec<keelway_roster::Record>,
     /// How many lost committees the decree has no room for. The next plan takes them.
     pub postponed: usize,
@@ -111,7 +111,7 @@ pub fn plan(
     let mut directory = Directory::new(options.founding.clone())?;
     let mut backups = Backups::open(backups, &mut directory, options.now)?;
     let live = net.read_roster(&[])?.map(|entries| RosterCopy::new(&entries, &directory));
-    let saved_entries = backups.roster(&directory, options.spread)?;
+    let [saved_entries, mut tail] = backups.roster(&directory, options.spread)?;
     let saved = RosterCopy::new(&saved_entries, &directory);
     let mut caller = Caller {
         net,
@@ -145,7 +145,8 @@ pub fn plan(
         let harmed = given_up(directory);
         &harmed - &decree::pins(&inquest, backups.notes(), directory, &harmed).into_keys().collect()
     };
-    let era = options.earlier.settle(&Proofs { led: &led, roster: current }, lost_anyway, &mut directory)?;
+    let (era, dropped) =
+        options.earlier.settle(&Proofs { led: &led, roster: current }, lost_anyway, &mut directory)?;
     let harmed = given_up(&directory);
     for committee in &options.replace {
         directory.latest(committee).ok_or(Error::NoSuchCommittee(*committee))?;
@@ -167,6 +168,8 @@ pub fn plan(
         let entries = [&saved_entries[..], &rotations].concat();
         let revocations = backups.rosters_revocations(&entries)?;
         backups.show_lasting(&mut sightings)?;
+        tail.retain(|_| rule("recover.rosters_tails_are_repeated"));
+        tail.iter().for_each(|entry| sightings.see(Source::Tail, entry));
         if rule("recover.nodes_show_lasting_records") {
             let nodes = Vec::from_iter(inquest.answering().map(|(node, _)| node));
             caller.lasting(&nodes, |node, entry| sightings.see(Source::Node(node), entry))?;
@@ -177,6 +180,7 @@ pub fn plan(
         unrepeated =
             sightings.repeat_in(&mut roster, (&stewards, &revocations), &options.rulings, &directory)?;
         roster.repeat(revocations.into_iter().map(Action::change), &directory);
+        unrepeated.extend(roster.repeat_tail(&tail, &directory));
         (roster, rotations)
     } else {
         let mut roster = live.ok_or(Error::RosterSilent)?;
@@ -258,9 +262,10 @@ pub fn plan(
 
     let origins = backups.origins();
     // A roster that no backup holds has not folded its founding in.
-    let withholds = roster.fold.version().max(version::founded_at(&options.founding)) >= version::V0_7;
+    let version = roster.fold.version().max(version::founded_at(&options.founding));
+    caller.check_releases(&nodes, version)?;
     let (taken, sources) =
-        backups.merge((&mut decree, &pins), (&rotations, withholds), (&directory, options.spread), seed)?;
+        backups.merge((&mut decree, &pins), (&rotations, version), (&directory, options.spread), seed)?;
     let unheard = unheard(&caller.holdings(&nodes, &decree.committees)?, &sources);
     if !unheard.0.is_empty() && rule("recover.plans_hear_every_node") {
         return Err(Error::NeedsBackups(unheard));
@@ -285,8 +290,10 @@ pub fn plan(
         lost: inquest.name(lost).0,
         lost_members,
     };
+    let mut plan = Plan::new(head, writes).expect("it was made by the rules");
+    plan.dropped = dropped;
     Ok((
-        Plan::new(head, writes).expect("it was made by the rules"),
+        plan,
         Findings {
             origins,
             taken,

@@ -1,11 +1,12 @@
 //! What a copy of the roster tells a plan, and what the stewards must add to it.
 
 use keelway_format::{
-    Action, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, Hash, LostRevocation, Order,
-    Owners, Prefix, PublicKey, Signature, Time, Write, WriteId, decode, limits,
+    Action, Author, Body, Change, Decree, DecreeProof, Directory, Entry, Era, Handover, Hash, LostRevocation,
+    Order, Owners, Prefix, PublicKey, Role, Signature, Time, Write, WriteId, decode, encode, limits,
 };
 use keelway_log::Policy;
 use keelway_marks::rule;
+use keelway_roster::version::V0_7;
 use keelway_roster::{Record, Recoveries, Roster};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -86,6 +87,40 @@ impl RosterCopy {
                 self.repeats.push(action);
             }
         }
+    }
+
+    /// Has the stewards repeat the admissions and the listings among the entries that a survivor did not know to be
+    /// committed. Their signers must still have the right, and so could write them anew. Returns the other listings.
+    pub fn repeat_tail(&mut self, tail: &[Entry], directory: &Directory) -> Vec<Record> {
+        let mut left_out = Vec::new();
+        for Entry { time, write, .. } in tail {
+            let is_entitled =
+                self.fold.version() >= V0_7 && self.policy.as_ref().is_some_and(|one| one.entitles(write));
+            let record = write.payload().and_then(|payload| decode(payload).ok()).filter(Record::is_listing);
+            let actions = match (write.body.action.changes(), write.author(), record) {
+                ([Change::Grant { role: Role::Inviter, .. }], ..) if is_entitled => {
+                    vec![write.body.action.clone()]
+                }
+                (_, author @ Author::Key(signer), Some(record))
+                    if is_entitled && self.fold.check(signer, &record).is_ok() =>
+                {
+                    let grant = match &record {
+                        Record::Node(info) if !self.fold.nodes.contains_key(&info.key) => {
+                            Some(Action::change(Change::Grant { role: Role::Writer, keys: vec![info.key] }))
+                        }
+                        _ => None,
+                    };
+                    let repeated = Record::Repeated { author, time: *time, record: encode(&record) };
+                    grant.into_iter().chain([repeated.action()]).collect()
+                }
+                (.., record) => {
+                    left_out.extend(record);
+                    Vec::new()
+                }
+            };
+            self.repeat(actions, directory);
+        }
+        left_out
     }
 
     /// A write as all the stewards would sign it next.

@@ -286,10 +286,17 @@ impl Nodes {
             }
             Step::Charters { .. } => Answer::Charters(Vec::new()),
             Step::Lasting { .. } => Answer::Lasting(Vec::new()),
+            Step::Decree { era: 0 } => Answer::Speaks(keelway_roster::version::LATEST),
             Step::Nodes { .. } => Answer::Nodes(Vec::new()),
             Step::Holdings { committee, keeps, from, digest } => {
-                let (digest, next) =
-                    holdings((disk, unapplied), &Range::new(*committee, keeps), *from, *digest).unwrap();
+                let (digest, next) = holdings(
+                    (disk, unapplied),
+                    Default::default(),
+                    &Range::new(*committee, keeps),
+                    *from,
+                    *digest,
+                )
+                .unwrap();
                 Answer::Holdings { digest, next }
             }
             step => panic!("{step:?} would change something"),

@@ -41,20 +41,11 @@ pub enum Fate {
     },
 }
 
-impl Fate {
-    fn is_put_back(self) -> bool {
-        matches!(self, Self::Copy(_) | Self::Image(_))
-    }
-}
-
 /// What has been done to nodes since the network was last whole.
 #[derive(Clone, Default)]
 pub struct Outage {
     /// The nodes that have lost data, until their committees have taken them back.
     pub damaged: BTreeMap<usize, Fate>,
-    /// Those that were put back, have no seat to take, and have yet to learn of some move. An image that still has its
-    /// old replica can offer them their former seats.
-    pub unaware: BTreeMap<usize, Fate>,
     pub away: Nodes,
     /// Whether some disk that a charter or the roster names does not answer, so that a vouch may be needed.
     pub lacks_a_disk: bool,
@@ -68,7 +59,6 @@ impl Outage {
     fn with(&self, fates: &BTreeMap<usize, Fate>) -> Self {
         let mut next = self.clone();
         for (node, fate) in fates {
-            next.unaware.retain(|other, _| other != node || matches!(fate, Fate::Away { .. }));
             next.lacks_a_disk |= matches!(fate, Fate::Away { .. });
             match fate {
                 Fate::Away { .. } => _ = next.away.insert(*node),
@@ -79,12 +69,14 @@ impl Outage {
     }
 
     /// Whether most of these nodes are put back, and some of those cannot tell.
-    fn may_revive(&self, members: &Nodes) -> bool {
-        let is_put_back = |(node, fate): &(&usize, &Fate)| members.contains(node) && fate.is_put_back();
-        let put_back = BTreeMap::from_iter(self.unaware.iter().chain(&self.damaged).filter(is_put_back));
-        is_most(&put_back.keys().copied().copied().collect(), members)
-            && put_back.keys().any(|node| self.damaged.contains_key(node))
-            && put_back.values().any(|fate| matches!(fate, Fate::Image(_)))
+    pub fn may_revive(&self, members: &Nodes) -> bool {
+        let put_back = self
+            .damaged
+            .iter()
+            .filter(|(_, fate)| matches!(fate, Fate::Copy(_) | Fate::Image(_)))
+            .map(|(node, _)| *node);
+        is_most(&put_back.collect(), members)
+            && members.iter().any(|node| matches!(self.damaged.get(node), Some(Fate::Image(_))))
     }
 }
 
@@ -191,6 +183,7 @@ impl Run {
             mark("sim.former_members_return_from_images");
         }
         say!(self.world, Story, "-- disaster: {fates:?}");
+        self.see_disaster(&outage, &fates);
         (self.outage, self.disasters) = (outage, self.disasters + 1);
         for (&node, fate) in &fates {
             let number = match *fate {
@@ -226,26 +219,15 @@ impl Run {
         Ok(())
     }
 
-    /// Takes note of the nodes that have got over their fates.
-    pub(super) fn see_nodes_taken_back(&mut self) {
-        let back =
-            self.outage.damaged.extract_if(.., |node, _| self.seats.has_taken_back(&self.world, *node));
-        let back = Vec::from_iter(back.filter(|(_, fate)| fate.is_put_back()));
-        let mut unaware =
-            BTreeMap::from_iter(std::mem::take(&mut self.outage.unaware).into_iter().chain(back));
-        unaware.retain(|node, _| !self.seats.living.keys().all(|prefix| self.knows(*node, prefix)));
-        self.outage.unaware = unaware;
-    }
-
     /// Whether the node runs, and knows the committee's present members.
-    fn knows(&self, node: usize, prefix: &Prefix) -> bool {
+    pub(super) fn knows(&self, node: usize, prefix: &Prefix) -> bool {
         let process = self.world.hosts[node].process.as_ref();
         let latest = process.and_then(|process| process.node.directory().latest(prefix));
         latest.is_some_and(|charter| charter.generation >= self.seats.living[prefix].generation)
     }
 
     /// Whether the product promises to see through every image.
-    fn is_within_limits(&self, outage: &Outage) -> bool {
+    pub(super) fn is_within_limits(&self, outage: &Outage) -> bool {
         let revivable =
             Vec::from_iter(self.seats.ever.iter().filter(|(_, _, members)| outage.may_revive(members)));
         let sound = Nodes::from_iter((0..NODES).filter(|node| !outage.lost().contains(node)));

@@ -31,6 +31,8 @@ pub struct Ledger {
     pub signed_era: Era,
     /// The decrees for which some node has been told to forget or load.
     pub begun: Vec<Decree>,
+    /// The node that the plan of an era has never heard of, since its operator forgot it.
+    pub forgotten: BTreeMap<Era, usize>,
     /// The eras for which each owner has signed a `Resume`.
     resumed: BTreeSet<(NsId, Era)>,
     revoked: BTreeMap<PublicKey, Era>,
@@ -119,8 +121,11 @@ impl Ledger {
         } else if sent.revoked_in.is_some_and(|revoked_in| revoked_in <= era) {
             return fail("is a revoked key's");
         } else if era < sent.begun_era {
-            // The fourth limit excuses only a majority that the stewards have named lost.
-            let lost = |decree: &Decree| nodes_of(world, decree.lost.iter().copied());
+            // The fourth limit excuses only a majority that the stewards have named lost, or never knew of.
+            let lost = |decree: &Decree| {
+                let forgotten = self.forgotten.get(&decree.era).copied();
+                nodes_of(world, decree.lost.iter().copied()).into_iter().chain(forgotten).collect()
+            };
             let mut sets = seats.ever.iter().filter(|(prefix, of, _)| *of == era && prefix.covers(ns));
             if !sets.any(|(_, _, set)| {
                 self.begun.iter().any(|decree| decree.era > era && is_most(&lost(decree), set))

@@ -11,6 +11,7 @@ mod life;
 mod owners;
 mod recovery;
 mod returns;
+mod revivals;
 mod rotations;
 mod seats;
 mod settling;
@@ -27,6 +28,7 @@ use ledger::Ledger;
 use life::Step;
 use owners::Owner;
 use recovery::Stewards;
+use revivals::Revivals;
 use seats::Seats;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -57,13 +59,16 @@ struct Run {
     disk_numbers: [u64; NODES],
     /// The nodes that have had more than one.
     renewed: Nodes,
-    /// The nodes whose present disks have ever been put back.
+    /// The nodes whose present disks have been put back, and have yet to rejoin.
     restored: Nodes,
     /// The latecomers that their operators have added to the roster, or tried to.
     added: Nodes,
     /// The nodes that have had another key.
     rotated: Nodes,
     outage: Outage,
+    revivals: Revivals,
+    /// Whether an operator forgets a node.
+    memory: Dice,
     /// The nodes that are away for good, and that their operators retire.
     gone: Nodes,
     stewards: Stewards,
@@ -144,10 +149,12 @@ impl Run {
             rotated: Nodes::new(),
             gone: Nodes::new(),
             disasters: 0,
+            revivals: Revivals::default(),
+            memory: Dice::new(!seed),
         })
     }
 
-    fn play(mut self) -> Result<Summary, Failure> {
+    fn play_rounds(&mut self) -> Verdict {
         self.wait(ms(500))?;
         self.back_up()?;
         for _ in 0..self.dice.weighted(&[(1, 3), (2, 3), (3, 1)]) {
@@ -166,9 +173,22 @@ impl Run {
             }
             self.settle()?;
         }
-        let World { trace, events, now, omen, .. } = self.world;
+        self.world.omen.take().map_or(Ok(()), Err)
+    }
+
+    fn play(mut self) -> Result<Summary, Failure> {
+        let verdict = self.play_rounds();
+        self.look_for_a_revival();
+        match verdict {
+            Err(why) if self.revivals.has_happened => {
+                keelway_marks::mark("sim.former_members_have_forked");
+                say!(self.world, Story, "-- former members have led a second history, and so {why}");
+            }
+            verdict => verdict?,
+        }
+        let World { trace, events, now, .. } = self.world;
         let Ledger { receipts, entries_read, .. } = self.ledger;
-        let summary = Summary {
+        Ok(Summary {
             trace_hash: trace.hash(),
             faults: self.disasters,
             saved_in_storm: receipts,
@@ -176,8 +196,7 @@ impl Run {
             entries_read,
             events,
             simulated: now,
-        };
-        omen.map_or(Ok(summary), Err)
+        })
     }
 
     /// Lets time pass, and takes note of what has happened.
@@ -186,6 +205,7 @@ impl Run {
         self.take_new_keys();
         self.seats.look(&self.world, &self.ledger.begun);
         self.see_nodes_taken_back();
+        self.look_for_a_revival();
         self.ledger.collect(&mut self.world, &self.seats)?;
         self.followers.iter_mut().try_for_each(|one| one.collect(&mut self.world, &mut self.ledger))
     }

@@ -7,12 +7,13 @@ use super::seats::{era_at, nodes_of, replicas_of};
 use super::{NODES, Nodes, Run, Verdict};
 use crate::dice::ms;
 use crate::stewards::{DraftPlan, PlanInputs, Scene, SignedPlan};
+use crate::trace::say;
 use crate::world::{Failure, World};
 use keelway_core::{Awaited, Command};
 use keelway_format::recovery::{self, Call};
 use keelway_format::{Decree, Era, NodeInfo, Prefix};
 use keelway_marks::mark;
-use keelway_recover::Error;
+use keelway_recover::{Error, Named};
 use keelway_roster::version;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -128,10 +129,6 @@ impl Run {
             let copies = saved.map(Ok).chain(live).collect::<Result<Vec<_>, _>>()?;
             self.ledger.owe(ns, decree.era, &copies)?;
             if ns != self.world.network && version::founded_at(&self.world.founding) >= version::V0_7 {
-                // A node's tail counts as of its backup.
-                let mut copies = copies;
-                let backed_up = files.iter().filter(|file| file.copies.contains_key(&ns)).count();
-                copies[backed_up..].iter_mut().for_each(|copy| copy.unsettled.clear());
                 self.ledger.owe_tails(ns, decree.era, &copies)?;
             }
         }
@@ -230,16 +227,6 @@ impl Run {
                     .spares_survivors(&unsound)
                     .and_then(|()| self.apply(self.stewards.plans.len() - 1))?,
                 Err(error) => Err(error),
-            };
-            let applied = match applied {
-                // A node that the raise left behind has never heard of it, and cannot read the seed.
-                Err(Error::Refused { why, .. }) if why.contains("install a later release") => {
-                    let laggards = self.world.plan.old_nodes.clone();
-                    laggards.into_iter().for_each(|node| self.world.replace_release(node, why.clone()));
-                    self.wait(ms(200))?;
-                    self.apply(self.stewards.plans.len() - 1)?
-                }
-                applied => applied,
             };
             applied.map_err(|error| self.world.stuck(&format!("a recovery fails with no fault: {error}")))?;
         }
@@ -362,6 +349,10 @@ impl Run {
                     answered.extend(doubts.0.iter().map(|decree| decree.era));
                     Nodes::new()
                 }
+                Err(Error::LeftBehind { nodes, .. }) => {
+                    self.upgrade(nodes)?;
+                    Nodes::new()
+                }
                 Err(Error::WasApplied(era)) if answered.remove(&era) => Nodes::new(),
                 Err(Error::SaidRetired { nodes, .. }) => {
                     lost.extend(nodes_of(&self.world, nodes.0.into_iter().map(|(key, _)| key)));
@@ -396,11 +387,29 @@ impl Run {
         }
     }
 
+    /// Does as a plan says that names nodes whose release is too old.
+    fn upgrade(&mut self, nodes: Named) -> Verdict {
+        mark("sim.plan_names_an_old_release");
+        for node in nodes_of(&self.world, nodes.0.into_iter().map(|(key, _)| key)) {
+            self.world.install(node, self.world.plan.tuning.version);
+        }
+        self.wait(ms(200))
+    }
+
     /// Does as a plan says that lists the nodes which it knows. Operators give the URL of each other node that they have
-    /// added. If it is out of reach, they switch it off and have it named lost. Returns whether there was any.
+    /// added. If it is out of reach, they switch it off and have it named lost. They may forget one. Returns whether
+    /// they have named any.
     fn ask_operators(&mut self, draft: &DraftPlan, at: &mut Vec<usize>, lost: &mut Vec<usize>) -> bool {
         let Some(known) = &draft.findings.known else { return false };
-        let unknown = &self.added - &nodes_of(&self.world, known.0.iter().map(|(key, _)| *key));
+        let mut unknown = &self.added - &nodes_of(&self.world, known.0.iter().map(|(key, _)| *key));
+        if let Some(node) = self.memory.shuffled(unknown.clone()).pop().filter(|_| self.memory.chance(0.3)) {
+            mark("sim.unknown_node_is_forgotten");
+            say!(self.world, Story, "-- its operator forgets n{node}");
+            unknown.remove(&node);
+            if unknown.is_empty() {
+                self.ledger.forgotten.insert(draft.era(), node);
+            }
+        }
         for &node in &unknown {
             if self.outage.away.contains(&node) {
                 mark("sim.unknown_node_is_switched_off");

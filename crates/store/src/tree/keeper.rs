@@ -2,10 +2,10 @@
 
 use super::manifest;
 use super::merge::Merge;
-use super::table::{Folder, Table};
+use super::table::{Folder, Search, Table};
 use super::tiers::{self, Size};
 use super::writer::{Numbers, Writer};
-use crate::disk::{piece_bytes, spare_bytes};
+use crate::disk::{PURGE, piece_bytes, spare_bytes};
 use crate::{Changes, Result, Segment};
 use keelway_marks::mark;
 use std::ops::Range;
@@ -153,7 +153,9 @@ impl Keeper {
             let sizes = self.sizes(stored.clone());
             let mut due: Vec<_> =
                 tiers::due(&sizes).into_iter().map(|one| tiers::widen(&sizes, one)).collect();
-            if self.merges.is_empty() && tiers::is_littered(&sizes[stored.clone()]) {
+            if self.merges.is_empty()
+                && (tiers::is_littered(&sizes[stored.clone()]) || self.owes_purge(stored.clone())?)
+            {
                 due.insert(0, stored.clone());
             }
             let free_bytes = if due.is_empty() { 0 } else { spare_bytes(&*self.folder.files)? };
@@ -163,6 +165,15 @@ impl Keeper {
             };
             self.merges.push(self.merge_of(inputs, Some(self.piece_bytes))?);
         }
+    }
+
+    /// The tombstone that asks for it lasts until all these tables have been merged, and so through any crash.
+    fn owes_purge(&self, stored: Range<usize>) -> Result<bool> {
+        let mut search = [Search::new(PURGE)];
+        for table in &self.tables[stored] {
+            table.find(&mut search)?;
+        }
+        Ok(search[0].found.is_some())
     }
 
     pub fn has_work(&self) -> bool {

@@ -21,6 +21,7 @@ use keelway_member::candidate::Part;
 use keelway_member::committees::Committees;
 use keelway_member::messages::record::Progress;
 use keelway_recover::{Range, SeedPart};
+use keelway_roster::version::V0_7;
 use std::time::Duration;
 
 const CALLS: Rate = Rate::new(100, 200);
@@ -142,6 +143,9 @@ impl Desk {
                 let later = all[all.partition_point(|entry| entry.seq <= after)..].iter();
                 Answer::Lasting(later.take(ENTRIES_PER_ANSWER).cloned().collect())
             }
+            ref step if *step == Step::RELEASE && host.tuning.version >= V0_7 => {
+                Answer::Speaks(host.tuning.version)
+            }
             Step::Decree { era } => {
                 Answer::Decree(host.directory.decree(era).map(|known| known.proof.clone()))
             }
@@ -161,7 +165,8 @@ impl Desk {
                 }
                 let range = Range::new(committee, &keeps);
                 let unapplied = crate::restore::backup::unapplied(&range, committees, host);
-                let task = Task::Holdings { range, unapplied, from, digest };
+                let beyond = Box::new(crate::restore::backup::beyond(&range, &unapplied, host));
+                let task = Task::Holdings { range, unapplied, beyond, from, digest };
                 self.working = Some((caller, Some((host.storage.hurry(), task))));
                 return Ok(None);
             }

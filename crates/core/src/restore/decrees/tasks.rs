@@ -10,7 +10,7 @@ use keelway_format::{
     limits,
 };
 use keelway_marks::rule;
-use keelway_recover::{Backup, Range, Source, Unapplied, holdings};
+use keelway_recover::{Backup, Beyond, Range, Source, Unapplied, holdings};
 use keelway_store::{self as store, Disk, StoreError};
 use std::sync::Arc;
 
@@ -19,6 +19,7 @@ pub(crate) enum Task {
     Holdings {
         range: Range,
         unapplied: Unapplied,
+        beyond: Box<Beyond>,
         from: NsId,
         digest: Hash,
     },
@@ -55,8 +56,8 @@ impl Task {
     pub fn run(self, disk: &Disk) -> Result<TaskDone, StoreError> {
         Ok(match self {
             Self::Check(proof, founding) => TaskDone::Checked(proof.check(&founding).map(Box::new)),
-            Self::Holdings { range, unapplied, from, digest } => {
-                holdings((disk, &unapplied), &range, from, digest)
+            Self::Holdings { range, unapplied, beyond, from, digest } => {
+                holdings((disk, &unapplied), *beyond, &range, from, digest)
                     .map(|(digest, next)| TaskDone::Holdings { digest, next })?
             }
             Self::Seek(id, range, from) => TaskDone::Sought(id, seek(disk, &range, from)?),

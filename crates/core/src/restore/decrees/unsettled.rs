@@ -13,7 +13,8 @@ use keelway_marks::rule;
 use keelway_member::messages::batch::Batch;
 use keelway_member::messages::record::Row;
 use keelway_member::replica::Replica;
-use keelway_recover::{Committed, Withheld};
+use keelway_member::upkeep::Withholdings;
+use keelway_recover::Withheld;
 use keelway_roster::version::V0_7;
 use keelway_store::{Disk, StoreError};
 use serde::Serialize;
@@ -58,15 +59,16 @@ impl Unsettled {
             host.storage.put(Row::Unapplied(entries.ns, entries.first), &entries);
             host.restore.decrees.unapplied.add(entries);
         }
-        let mut tails = BTreeMap::<NsId, Withheld>::new();
         let unsettled =
             unsettled_by(replica, host).filter(|one| host.era_of(one.ns) > era && host.version() >= V0_7);
-        for Committed { ns, first, run, .. } in unsettled {
-            let (size, kept) = (first - 1, first - 1);
-            tails.entry(ns).or_insert(Withheld { ns, era, size, kept, ..Withheld::default() }).tail.push(run);
-        }
-        for mut withheld in tails.into_values() {
-            withheld.shorten();
+        let held = |ns| host.upkeep.withheld.within(ns..=ns).next();
+        for mut withheld in Vec::from_iter(Withheld::of_tails(era, unsettled, held)) {
+            let applied_later = host.restore.decrees.unapplied.within(withheld.ns..=withheld.ns);
+            let mut writes = applied_later.flat_map(|one| one.run.writes().unwrap_or_default());
+            withheld.heirs.take_if(|_| {
+                writes.any(|write| write.body.action.changes().iter().any(Withholdings::ends_bar))
+            });
+            host.member.upkeep.withheld.forget(withheld.ns, &mut host.member.storage);
             host.member.upkeep.withheld.keep(withheld, &mut host.member.storage);
         }
         for batch in replica.unsettled_batches() {

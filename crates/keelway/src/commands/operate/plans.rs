@@ -82,6 +82,17 @@ pub fn sign(context: &Context, path: &Path, is_shown_only: bool, out: &mut Out) 
                     file.display()
                 ))
             );
+            let (earlier, has_begun) = (other.decree().era, has_begun(&file));
+            let cure = if has_begun { String::new() } else { format!(", or else --never-applied {earlier}") };
+            ensure!(
+                !plan.ignores(earlier, has_begun),
+                Exit::Refused.because(format!(
+                    "this plan leaves out the one for era {earlier}, which you have {}. That can lose saved writes, so \
+                     give the planner {} to plan again with --after{cure}",
+                    if has_begun { "applied" } else { "signed" },
+                    file.display()
+                ))
+            );
         }
         let why = format!(
             "{} is not a steward's key in this plan's roster: pick another with --key. If it became one after the \
@@ -103,6 +114,7 @@ pub fn describe(plan: &Plan) -> Value {
     });
     json!({"network": plan.network(), "era": plan.decree().era, "committees": Vec::from_iter(committees),
            "lost": Vec::from_iter(plan.decree().lost.iter().map(node)),
+           "admitted": Vec::from_iter(plan.admitted()),
            "revoked": Vec::from_iter(plan.revoked()),
            "repeated": Vec::from_iter(plan.repeated().filter_map(super::stewards::deed)),
            "signed_by": Vec::from_iter(plan.signers()), "threshold": plan.needed()})
@@ -123,6 +135,7 @@ pub fn show(plan: &Plan, out: &mut Out) -> Result<()> {
     }
     plan.decree().lost.iter().try_for_each(|key| out.text(format_args!("Lost: {}", node(key))))?;
     plan.revoked().try_for_each(|key| out.text(format_args!("Revoked again: {}", key.printed())))?;
+    plan.admitted().try_for_each(|key| out.text(format_args!("Admitted again: {}", key.printed())))?;
     for deed in plan.repeated().filter_map(super::stewards::deed) {
         out.text(format_args!("Done again: {deed}"))?;
     }

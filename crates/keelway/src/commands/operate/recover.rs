@@ -372,6 +372,7 @@ fn explain(error: Error) -> anyhow::Error {
         Error::Stopped(_) | Error::Silent(_) | Error::RosterSilent => Exit::Unknown,
         Error::NeedsBackups(_)
         | Error::SaidRetired { .. }
+        | Error::LeftBehind { .. }
         | Error::NoMembers
         | Error::NoNodeAtSites { .. }
         | Error::InDoubt(_)

@@ -41,6 +41,14 @@ pub(super) fn deed(record: Record) -> Option<String> {
         Record::Withdrawal { key, .. } => {
             Some(format!("withdraw an operator's tickets for {}", key.printed()))
         }
+        Record::Name(name) => Some(format!("call an operator {}", name.escape_debug())),
+        Record::Node(info) => Some(format!(
+            "list the node {} as {}, at {}",
+            info.key.printed(),
+            info.name.escape_debug(),
+            info.url.escape_debug()
+        )),
+        Record::Standing(node, standing) => Some(format!("make the node {} {standing}", node.printed())),
         _ => None,
     }
 }

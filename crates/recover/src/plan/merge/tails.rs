@@ -4,6 +4,7 @@
 use super::Backups;
 use crate::backup::read::{Copy, Data};
 use crate::backup::{Claim, Note};
+use crate::holdings::Beyond;
 use crate::plan::revocations::Lost;
 use crate::withheld::Withheld;
 use keelway_format::{
@@ -49,6 +50,28 @@ impl<R> Backups<R> {
         }
         (tails, settled)
     }
+
+    /// What each backup notes beyond its copies, in the range of each new committee.
+    pub(super) fn beyond(
+        &self,
+        owner_of: impl Fn(NsId) -> Option<Prefix>,
+    ) -> BTreeMap<(Prefix, usize), Beyond> {
+        let mut all = BTreeMap::<_, Beyond>::new();
+        for (at, reader) in self.readers.iter().enumerate() {
+            for note in &reader.notes {
+                match note {
+                    Note::Unsettled(one) if let Some(owner) = owner_of(one.ns) => {
+                        all.entry((owner, at)).or_default().unsettled.push(one.clone())
+                    }
+                    Note::Withheld(one) if let Some(owner) = owner_of(one.ns) => {
+                        all.entry((owner, at)).or_default().withheld.push(one.clone())
+                    }
+                    _ => {}
+                }
+            }
+        }
+        all
+    }
 }
 
 impl Tails {
@@ -88,8 +111,37 @@ impl Tails {
         unsettled.chain(self.withheld.values().map(move |one| (None, runs(one))))
     }
 
-    /// What to withhold from `seed` in `era`. `copies` are those that it holds all of. `settled` gives the time before
-    /// which a backup lacks nothing of the namespace's committee. `kept` is as in [`Withheld`].
+    /// The latest tail that continues `seed`. `copies` are those that it holds all of. `settled` gives the time before
+    /// which a backup lacks nothing of the namespace's committee.
+    pub fn best(
+        &self,
+        seed: &Claim,
+        copies: &[(usize, &Copy)],
+        settled: impl Fn(usize) -> Option<Time>,
+    ) -> Vec<Run> {
+        let is_whole = |(_, copy): &&(usize, &Copy)| copy.claim.is_usable && !copy.is_damaged();
+        let dead_before = copies.iter().filter(is_whole).filter_map(|(at, _)| settled(*at)).max();
+        let unsettled = self.unsettled.iter().filter_map(|(at, runs)| {
+            let runs = runs.iter().map(|(first, run)| (*first, run));
+            let tail = self.after(seed, last_in(*at, copies, seed)?, runs)?;
+            // A later batch was committed without it.
+            (Some(tail.first()?.time) >= dead_before || !rule("recover.dead_tails_are_left_out"))
+                .then_some(tail)
+        });
+        let held = self.noted(seed, copies).filter_map(|one| self.after(seed, one.size, one.numbered()));
+        let merit = |tail: &Vec<Run>| {
+            (tail.last().map(|run| run.time), tail.iter().map(|run| run.count).sum::<u32>())
+        };
+        unsettled.chain(held).max_by_key(merit).unwrap_or_default()
+    }
+
+    /// What the backups withhold just after their copies.
+    fn noted(&self, seed: &Claim, copies: &[(usize, &Copy)]) -> impl Iterator<Item = &Withheld> {
+        let noted = self.withheld.iter().filter(|(at, one)| last_in(**at, copies, seed) == Some(one.size));
+        noted.map(|(_, one)| one)
+    }
+
+    /// What to withhold from `seed` in `era`. `kept` is as in [`Withheld`], and the rest as for [`Self::best`].
     pub fn choose(
         &self,
         (seed, era): (&Claim, Era),
@@ -97,29 +149,9 @@ impl Tails {
         settled: impl Fn(usize) -> Option<Time>,
         (lost, kept): (&Lost, Seq),
     ) -> Withheld {
-        let (ns, size) = (seed.ns, seed.size);
-        let last_in = |at: usize| {
-            let copy = copies.iter().find(|(backup, _)| *backup == at);
-            copy.map(|(_, copy)| copy.last()).or((size == 1).then_some(0))
-        };
-        let is_whole = |(_, copy): &&(usize, &Copy)| copy.claim.is_usable && !copy.is_damaged();
-        let dead_before = copies.iter().filter(is_whole).filter_map(|(at, _)| settled(*at)).max();
-        let unsettled = self.unsettled.iter().filter_map(|(at, runs)| {
-            let tail = self.after(seed, last_in(*at)?, runs.iter().map(|(first, run)| (*first, run)))?;
-            // A later batch was committed without it.
-            (Some(tail.first()?.time) >= dead_before || !rule("recover.dead_tails_are_left_out"))
-                .then_some(tail)
-        });
-        let noted = Vec::from_iter(self.withheld.iter().filter(|(at, one)| last_in(**at) == Some(one.size)));
-        let held = noted.iter().filter_map(|(_, one)| self.after(seed, one.size, one.numbered()));
-        let merit = |tail: &Vec<Run>| {
-            (tail.last().map(|run| run.time), tail.iter().map(|run| run.count).sum::<u32>())
-        };
-        let tail = unsettled.chain(held).max_by_key(merit).unwrap_or_default();
-
+        let (ns, size, tail) = (seed.ns, seed.size, self.best(seed, copies, settled));
         // A namespace that was still frozen keeps what the earlier plan knew.
-        let earlier =
-            noted.iter().map(|(_, one)| *one).filter(|one| one.size == size).max_by_key(|one| one.era);
+        let earlier = self.noted(seed, copies).filter(|one| one.size == size).max_by_key(|one| one.era);
         let kept = earlier.map_or(kept, |one| one.kept.clamp(1, kept));
         let handovers = match (earlier, lost.handovers()) {
             (Some(one), handovers) if handovers.is_empty() => one.handovers.clone(),
@@ -178,6 +210,12 @@ impl Tails {
         }
         Some(tail)
     }
+}
+
+/// The last entry of the copy in the backup at this position, if `copies` has that.
+fn last_in(at: usize, copies: &[(usize, &Copy)], seed: &Claim) -> Option<Seq> {
+    let copy = copies.iter().find(|(backup, _)| *backup == at);
+    copy.map(|(_, copy)| copy.last()).or((seed.size == 1).then_some(0))
 }
 
 /// A run's writes, up to the first that is damaged or must not be saved unasked. The leader judges their rights.

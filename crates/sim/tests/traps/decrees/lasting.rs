@@ -39,6 +39,33 @@ fn a_recovery_repeats_a_raise_that_only_another_committees_backup_shows() {
     });
 }
 
+#[test]
+fn a_plan_refuses_before_any_change_while_a_node_runs_a_release_that_a_raise_has_left_behind() {
+    const NAMED: &str = "the plan names that node";
+    needs("recover.plans_refuse_old_releases", NAMED, || {
+        let mut stage = staged(Plan { old_nodes: vec![G], ..two_committees(7) }, right())?;
+        stage.isolate(&[G]);
+        let user = stage.via(A);
+        let raise = stage.post_raise(user);
+        stage.await_outcome(raise)?;
+        stage.settle()?;
+        stage.renew(&[D, E])?;
+        let backups = stage.backups(&Vec::from_iter(stage.nodes()))?;
+        let draft = stage.world.draft_recovery(PlanInputs { backups, ..Default::default() })?;
+        let laggard = stage.key_of(G);
+        let names_it = |nodes: &keelway_recover::Named| nodes.0.iter().map(|(key, _)| *key).eq([laggard]);
+        expect(
+            matches!(draft, Err(keelway_recover::Error::LeftBehind { nodes, .. }) if names_it(&nodes)),
+            NAMED,
+        )?;
+        let latest = stage.plan.tuning.version;
+        stage.install(G, latest);
+        stage.mend();
+        stage.settle()?;
+        stage.recover().map(drop)
+    });
+}
+
 /// Both committees are lost, and `apply` stops once the roster runs without the raise. The nodes then read that roster.
 fn interrupted_after_a_raise() -> Result<(Stage, SignedPlan), Failure> {
     let mut stage = staged(Plan { old_nodes: vec![G], ..two_committees(7) }, right())?;
@@ -92,7 +119,7 @@ fn apply_reaches_the_roster_past_nodes_whose_new_keys_it_has_lost() {
     });
 }
 
-fn roster_of(stage: &mut Stage, via: usize) -> Result<Roster, Failure> {
+pub(super) fn roster_of(stage: &mut Stage, via: usize) -> Result<Roster, Failure> {
     let (user, app) = (stage.via(via), stage.roster.clone());
     let mut roster = Roster::founded(Directory::new(stage.founding.clone()).map_err(tool_failed)?.genesis());
     stage.final_log(user, &app)?.iter().for_each(|entry| _ = roster.fold(entry));

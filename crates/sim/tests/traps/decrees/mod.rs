@@ -23,6 +23,7 @@ mod settings;
 mod stewards;
 mod storing;
 mod surveys;
+mod tails;
 mod withheld;
 
 use crate::stage::*;

@@ -4,7 +4,6 @@ use super::losses::recovered_after_a_power_cut;
 use super::*;
 use keelway_format::{Action, Change, NotYet, Owners, SecretKey, Seq};
 use keelway_protocol::{Draft, Outcome};
-use keelway_roster::{Record, Standing};
 
 const ALL: [&str; 4] = ["first", "second", "third", "last"];
 
@@ -222,28 +221,61 @@ fn a_recovery_keeps_a_last_write_that_follows_a_change_of_owners() {
 }
 
 #[test]
-#[ignore = "open: tail-is-cut-short"]
-fn a_recovery_keeps_the_rosters_last_write() {
-    holds(|| {
-        let mut stage = staged(two_committees(7), left())?;
-        let (roster, record) = (stage.roster.clone(), Record::Standing(stage.key_of(G), Standing::Spare));
-        let draft = Draft::new(roster.ns, &stage.operator_keys[G], record.action());
-        stage.tell("B hears nothing once it has stored the record");
-        stage.kill(C);
-        stage.slow_down(B, A, ms(50));
-        let user = stage.via(A);
-        let sent = stage.send(user, draft, ms(5_000));
-        stage.run_for(ms(40))?;
-        stage.cut_one_way(keelway_sim::Party::Node(A), keelway_sim::Party::Node(B));
-        expect(matches!(stage.await_outcome(sent)?, Outcome::Saved(_)), "it is saved")?;
-        stage.lose(&[A])?;
-        stage.mend();
+fn a_deletion_erases_a_write_that_was_withheld() {
+    const GONE: &str = "no disk has the payload";
+    needs("core.payloads_leave_the_index", GONE, || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.unnoticed(|stage| stage.bid(A, "a secret"))?;
+        stage.run_for(ms(2))?;
+        stage.cut_power(B);
+        stage.renew(&[A, C])?;
+        stage.start(B);
+        stage.run_for(ms(3_000))?;
+        expect(!stage.recover()?.findings.taken.withheld.is_empty(), "it is withheld")?;
+        stage.settle()?;
+        stage.judge_afresh();
+        stage.reopen(G, 1)?;
+        let (user, app) = (stage.via(G), stage.app.clone());
+        let sent = stage.send(
+            user,
+            Draft::new(app.ns, &app.owner, Action::change(Change::Delete)).in_era(1),
+            ms(5_000),
+        );
+        expect(matches!(stage.await_outcome(sent)?, Outcome::Saved(_)), "it is deleted")?;
+        stage.run_for(ms(60_000))?;
+        let holds = |node: usize| {
+            let memory = &stage.hosts[node].memory;
+            memory.holds(b"a secret") || memory.index_files().holds(b"a secret")
+        };
+        expect(!stage.nodes().any(holds), GONE)
+    });
+}
+
+#[test]
+fn a_member_that_copies_a_resumption_behind_a_trim_withholds_nothing_more() {
+    const ENDED: &str = "its backup notes nothing as withheld";
+    needs("core.catch_up_heeds_a_resumption", ENDED, || {
+        let mut plan = two_committees(7);
+        plan.tuning.log_window_bytes = 1;
+        let mut stage = staged(plan, right())?;
+        stage.unnoticed(|stage| stage.bid(A, "a secret"))?;
+        stage.run_for(ms(2))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        stage.start(B);
+        stage.run_for(ms(3_000))?;
         stage.recover()?;
-        let user = stage.via(D);
-        let id = stage.call(user, Command::Read(Read::new(roster.ns).from(1)));
-        stage.demand("the roster is read", |world| world.reading(id).end.is_some())?;
-        let is_kept =
-            stage.reading(id).entries.iter().any(|entry| entry.write.body.action == record.action());
-        expect(is_kept, "the roster has the record")
+        stage.settle()?;
+        stage.kill(B);
+        stage.judge_afresh();
+        stage.reopen(G, 1)?;
+        let (user, app, floor) = (stage.via(G), stage.app.clone(), stage.bid(G, "later")?);
+        let trim = Draft::new(app.ns, &app.owner, Action::change(Change::Trim { floor })).in_era(1);
+        let sent = stage.send(user, trim, ms(5_000));
+        expect(matches!(stage.await_outcome(sent)?, Outcome::Saved(_)), "it is trimmed")?;
+        stage.run_for(ms(15_000))?;
+        stage.start(B);
+        stage.run_for(ms(15_000))?;
+        let backup = stage.take_backup(B)?;
+        expect(!backup.bytes.windows(8).any(|bytes| bytes == b"a secret"), ENDED)
     });
 }
