@@ -4,12 +4,13 @@ import os
 import sys
 import threading
 import time
+from contextlib import suppress
 
 import keelway
 import psycopg
 
 network, key, *urls = sys.argv[1:]
-db = psycopg.connect(os.environ["DATABASE_URL"], autocommit=True)
+database = os.environ["DATABASE_URL"]
 stored: dict[str, str] = {}
 # A lot of the last batch. A restore that undoes any batch undoes that one.
 last: list[str] = []
@@ -44,7 +45,7 @@ def is_restored() -> bool:
 
 def watch(watched: keelway.Batches) -> None:
     """No batch may come to show that the database has gone back."""
-    with watched:
+    with watched, suppress(psycopg.OperationalError):
         while watched is worker and not is_restored():
             time.sleep(3)
 
@@ -52,9 +53,16 @@ def watch(watched: keelway.Batches) -> None:
 with keelway.connect(urls, network, key=keelway.Key.load(key)) as client:
     while True:
         last.clear()
-        with client.join("settle", app="house", follow=True, lease=3, places=places) as worker:
-            threading.Thread(target=watch, args=[worker], daemon=True).start()
-            for batch in worker:
-                with booking:
-                    if not book(batch):
-                        break
+        try:
+            with (
+                psycopg.connect(database, autocommit=True, target_session_attrs="read-write") as db,
+                client.join("settle", app="house", follow=True, lease=3, places=places) as worker,
+            ):
+                threading.Thread(target=watch, args=[worker], daemon=True).start()
+                for batch in worker:
+                    with booking:
+                        if not book(batch):
+                            break
+        except psycopg.OperationalError as outage:
+            print("Trying again after:", outage, file=sys.stderr)
+            time.sleep(1)

@@ -123,6 +123,16 @@ def test_a_backlog_is_booked_in_statements_that_fit_the_time_out(source: str) ->
         assert sorted(house.db.execute(BOOKED["pipe"].encode())) == sorted(bids)
 
 
+def test_an_order_that_runs_out_of_time_once_ends_no_worker_of_one_lot() -> None:
+    with open_house() as house:
+        lots = house.create(range(1))
+        house.db.execute("create sequence tries; grant all on tries to public")
+        set_up(house, "perform pg_sleep(60) where nextval('tries') < 3")
+        bids = house.bid(lots)
+        house.cli("pipe", "lot 0", "--group", "settle", "--to", house.database.replace("clerk@", "plain@"))
+        assert list(house.db.execute(BOOKED["pipe"].encode())) == bids
+
+
 def test_a_backlog_is_booked_in_statements_that_keep_their_connection() -> None:
     with open_house() as house:
         lots = house.create(range(1))

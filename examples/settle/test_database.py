@@ -54,6 +54,16 @@ def test_what_a_restore_undoes_is_booked_again(kind: str) -> None:
         await_books(house, kind, bids, workers=1)
 
 
+def test_the_example_outlasts_a_session_that_ends() -> None:
+    with open_house() as house:
+        lots, bids = house.create(range(1)), []
+        house.start_worker("example")
+        for _ in range(2):
+            bids += house.bid(lots)
+            await_books(house, "example", bids, workers=1)
+            house.db.execute(f"select pg_terminate_backend(pid) {SESSIONS}".encode())
+
+
 def start_hasty_pipe(house: House, url: str = "") -> None:
     command = [*house.command(*PIPE, url or house.database, "--follow", "--lease", "1m")[:-1], "3s"]
     house.stack.callback(house.stack.enter_context(subprocess.Popen(command)).kill)

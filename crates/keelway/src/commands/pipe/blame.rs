@@ -77,8 +77,8 @@ impl Blame {
         let (Some(&Rejection { is_sure, .. }), is_lone) = (error.downcast_ref(), size(batch) <= 1) else {
             return Err(error);
         };
-        // Smaller batches may pass where nothing is bad.
-        if !self.sieves && (is_sure || is_lone) {
+        // A smaller batch or a later try may pass where nothing is bad.
+        if !self.sieves && is_sure {
             return Err(error);
         }
         let is_sure =
