@@ -45,6 +45,8 @@ pub const DEADLINE_AHEAD_MS: u64 = 300_000;
 pub const TRIMMED_IDS_KEPT_MS: u64 = 3_600_000;
 /// How far ahead a reader's token may expire.
 pub const TOKEN_AHEAD_MS: u64 = 3_600_000;
+/// A node allows this much more, since its committee's time trails the signer's clock.
+pub const TOKEN_SLACK_MS: u64 = 5_000;
 /// How far in the past a client lets a closing time be.
 pub const CLOSING_PAST_MS: u64 = 86_400_000;
 /// The waits, in milliseconds, that a "busy" from a full queue advises. Others concern one write or its key.

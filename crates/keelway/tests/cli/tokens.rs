@@ -44,3 +44,18 @@ fn a_reads_token_gives_its_carrier_no_other_entry() {
     }
     assert_eq!(last, Some(3));
 }
+
+#[test]
+fn a_token_of_a_whole_hour_works_at_once_though_its_signers_clock_is_a_little_ahead() {
+    let shell = Shell::with_network(3);
+    let (ns, url) = (text(&shell.json(0, "keelway ns create lot")["ns"]), text(&shell.nodes()[0]["url"]));
+    let key = keelway_format::SecretKey::from_seed([7; 32]);
+    shell.ok(&format!("keelway grant lot {} --role reader", key.public()));
+    let status = |ahead_s: u64| {
+        let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let expires = keelway_format::Time(now_ms + 1000 * ahead_s);
+        let token = keelway_format::Token::sign(&key, ns.parse().unwrap(), expires);
+        shell.ok(&format!("curl -so /dev/null -w '%{{http_code}}' '{url}/v1/ns/{ns}/entries?token={token}'"))
+    };
+    assert_eq!([status(3601), status(3720)], ["200", "401"]);
+}

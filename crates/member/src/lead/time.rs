@@ -111,9 +111,10 @@ impl Stamp {
     /// Turns away a token that has surely expired, was surely signed for too long, or answers another challenge.
     pub fn check_token(self, expires: Time) -> Result<(), Decline> {
         let latest = if rule("core.tokens_may_outlast_a_doubt") { self.latest } else { self.time };
+        let furthest = latest.plus_ms(limits::TOKEN_AHEAD_MS + limits::TOKEN_SLACK_MS);
         let (fits, now) = match self.challenge.filter(|_| challenge::is_challenge(expires)) {
             Some(challenge) => (expires == challenge, challenge),
-            None => ((self.time..=latest.plus_ms(limits::TOKEN_AHEAD_MS)).contains(&expires), self.time),
+            None => ((self.time..=furthest).contains(&expires), self.time),
         };
         if fits { Ok(()) } else { Err(Decline::TokenTime { now }) }
     }

@@ -41,7 +41,7 @@ pub async fn get(
     let is_signed = |token: &Token| !token.is_scoped() && token.claim(api.trust.network()).holds();
     let (token, now) =
         (token.parse().ok().filter(is_signed).ok_or_else(forbidden)?, api.driver.clock.now().wall);
-    if !(now..=now.plus_ms(limits::TOKEN_AHEAD_MS)).contains(&token.expires) {
+    if !(now..=now.plus_ms(limits::TOKEN_AHEAD_MS + limits::TOKEN_SLACK_MS)).contains(&token.expires) {
         return Err(ReadError::TokenExpired.into());
     }
     let report = api.driver.usage(app, token.key).ok_or_else(forbidden)?;
