@@ -17,6 +17,9 @@ pub struct Status {
     /// Whether this node's copy of the roster has it as a peer, and how many entries that copy holds.
     pub listed: bool,
     pub roster_size: u64,
+    /// Whether its key has no vote, is shut out, and may have been replaced.
+    #[serde(default)]
+    pub key_is_spent: bool,
     #[serde(default)]
     pub roster_root: Option<keelway_format::Hash>,
     /// The highest version that it speaks.

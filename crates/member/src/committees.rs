@@ -4,9 +4,7 @@
 //! admission by a member of a verified charter. It never comes from a vote or an append, and never
 //! takes the place of one that is here or that this node has left under that member number.
 //!
-//! A replica whose seat names another key than the node's is *dormant*: the node has restarted with a new key. It hears
-//! and signs nothing. It applies what it knows to be committed, and keeps its namespaces here until the new key is
-//! admitted in its place.
+//! A replica whose seat names another key than the node's is *dormant*, and gives way when the new key is admitted.
 
 use crate::backlog::Backlog;
 use crate::host::{Host, Notice};
@@ -263,9 +261,7 @@ impl Committees {
     /// It first applies all that it knows to be committed, since it may hold the last copy.
     fn retire_if_left_out(&mut self, committee: Prefix, host: &mut Host) {
         let is_replaying = |one: &Replica| {
-            one.committed_batches().next().is_some()
-                && !one.is_importing()
-                && rule("core.former_members_end_their_replay")
+            one.is_replaying() && !one.is_importing() && rule("core.former_members_end_their_replay")
         };
         let is_due = |one: &Replica| is_left_out(one, host) && !is_replaying(one);
         if self.get(&committee).is_some_and(is_due) {
@@ -435,8 +431,7 @@ impl Committees {
         // A learner's seat is given up for a later one. A voter's is not, whatever another node says.
         let is_spent = |old: &Replica| {
             let is_unwanted = !has(old.seat.member) && !old.raft.config().is_voter(old.seat.member);
-            let has_replayed =
-                old.committed_batches().next().is_none() || !rule("core.dormant_seats_end_their_replay");
+            let has_replayed = !old.is_replaying() || !rule("core.dormant_seats_end_their_replay");
             let gives_way = old.is_dormant(host) && has_replayed && rule("core.dormant_seats_give_way");
             old.seat.member.number < to.number && (is_unwanted || gives_way)
         };

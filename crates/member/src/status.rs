@@ -201,6 +201,10 @@ pub enum Awaited {
     Vouching {
         on_new_disks: Vec<PublicKey>,
     },
+    /// The nodes of dormant seats have not said what those hold. The first few are named, by their new keys.
+    NewKeys {
+        among: Vec<PublicKey>,
+    },
     Listening,
     Decree,
     Opening,
@@ -213,10 +217,7 @@ pub enum Awaited {
 impl Awaited {
     /// Whether the committee saves nothing meanwhile. Otherwise only a move waits.
     pub fn is_cold(&self) -> bool {
-        matches!(
-            self,
-            Self::Roster | Self::Outsiders { .. } | Self::Vouching { .. } | Self::Listening | Self::Decree
-        )
+        !matches!(self, Self::Opening | Self::Record | Self::Keepers { .. })
     }
 
     /// The rest of a sentence that begins with the committee's name.
@@ -238,6 +239,11 @@ impl Awaited {
                  since some run on new disks, such as {}: it needs `keelway node vouch` on a majority of its members, \
                  or the stewards' recovery if their disks were restored from copies",
                 names(on_new_disks)
+            ),
+            Self::NewKeys { among } => format!(
+                "has restarted cold, and waits for the members that are replacing their keys: start or reconnect {}. \
+                 If they answer, the other members' disks are older than theirs, and the stewards must recover it",
+                names(among)
             ),
             Self::Listening => {
                 "has restarted cold, and listens for a few seconds in case it has moved".into()

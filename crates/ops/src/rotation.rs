@@ -4,7 +4,7 @@
 use crate::{AdminPort, Card, roster};
 use anyhow::{Context, Result};
 use keelway_client::Client;
-use keelway_format::{NodeInfo, PublicKey, SecretKey, Seq};
+use keelway_format::{NodeInfo, PublicKey, SecretKey};
 use keelway_node::durable::{self, Readers};
 use keelway_node::{Config, keyfile};
 use serde::Deserialize;
@@ -12,8 +12,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 const GLANCE: Duration = Duration::from_millis(100);
-/// A start may have to replay a long journal.
-const SILENCE: Duration = Duration::from_secs(120);
+/// How long the node may be silent, or show no progress. A start may have to replay a long journal.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Rotation<'a> {
     config: &'a Config,
@@ -23,6 +23,15 @@ pub struct Rotation<'a> {
     new: Option<PublicKey>,
     /// Whether the node still runs under the old key.
     pub must_restart: bool,
+    /// Whether it has no room to catch up in, and so would be given no seat.
+    pub is_full: bool,
+}
+
+pub enum Finish {
+    /// With the new key.
+    Done(PublicKey),
+    /// So many committees have long not taken the new key in. With none, the node has yet to read its listing.
+    Stalled(usize),
 }
 
 /// The parts of the admin port's status that matter here.
@@ -30,8 +39,14 @@ pub struct Rotation<'a> {
 struct Status {
     node: PublicKey,
     listed: bool,
-    roster_size: Seq,
+    disk_full: bool,
+    counters: Counters,
     replicas: Vec<Replica>,
+}
+
+#[derive(Deserialize)]
+struct Counters {
+    catch_up_bytes: u64,
 }
 
 #[derive(Deserialize)]
@@ -42,8 +57,8 @@ struct Replica {
 
 impl<'a> Rotation<'a> {
     pub async fn of(config: &'a Config, admin: AdminPort, client: &Client) -> Result<Self> {
-        let (key, running) =
-            (keyfile::read(&config.key_file)?.public(), admin.get::<Status>("/status").await?.node);
+        let key = keyfile::read(&config.key_file)?.public();
+        let Status { node: running, disk_full: is_full, .. } = admin.get("/status").await?;
         let former = keyfile::former(&config.key_file);
         let mut old = keyfile::find(&former)?.unwrap_or(key);
         // The operator may have swapped the two files, and only the roster says which key is the later.
@@ -62,6 +77,7 @@ impl<'a> Rotation<'a> {
             old,
             new: Some(key).filter(|key| *key != old),
             must_restart: running == old,
+            is_full,
         })
     }
 
@@ -81,39 +97,39 @@ impl<'a> Rotation<'a> {
         let operator_name = listed.operators.get(&operator).cloned().unwrap_or_default();
         let text = toml::to_string(&Card { name, site, operator_name, operator, key, disk, address, url })?;
         durable::replace(card, Readers::Anybody, text)?;
-        self.until(|status| status.roster_size >= listed.size).await?;
         keyfile::advance(&self.config.key_file)?;
         self.new = Some(new);
         Ok(())
     }
 
-    /// Restarts the node, waits until no seat here names the old key, and deletes that. Returns the new one.
-    pub async fn finish(self) -> Result<PublicKey> {
+    /// Restarts the node, waits until no seat here names the old key, and deletes that.
+    pub async fn finish(self) -> Result<Finish> {
         let new = self.new.expect("the new key is listed first");
         if self.must_restart {
             // The node may be gone before its answer is.
             _ = self.admin.post("/restart", serde_json::json!({})).await;
         }
         let is_taken = |seat: &Replica| seat.members.contains(&new) && seat.outgoing.is_empty();
-        self.until(|status| status.node == new && status.listed && status.replicas.iter().all(is_taken))
-            .await?;
-        std::fs::remove_file(keyfile::former(&self.config.key_file)).context("cannot delete the old key")?;
-        Ok(new)
-    }
-
-    async fn until(&self, is_so: impl Fn(&Status) -> bool) -> Result<()> {
-        let mut heard_at = Instant::now();
+        let (mut progress, mut since) = (None, Instant::now());
         loop {
-            match self.admin.get("/status").await {
-                Ok(status) if is_so(&status) => return Ok(()),
-                Ok(_) => heard_at = Instant::now(),
-                Err(error) if heard_at.elapsed() > SILENCE => {
-                    return Err(error)
-                        .context("the node does not answer: see its log, start it, and repeat this");
+            let status = self.admin.get::<Status>("/status").await;
+            if let Ok(status) = &status {
+                let awaited = status.replicas.iter().filter(|seat| !is_taken(seat)).count();
+                if status.node == new && status.listed && awaited == 0 {
+                    break;
                 }
-                Err(_) => {}
+                let latest = Some((awaited, status.node, status.counters.catch_up_bytes));
+                if std::mem::replace(&mut progress, latest) != latest {
+                    since = Instant::now();
+                }
+            }
+            if since.elapsed() > PATIENCE {
+                status.context("the node does not answer: see its log, start it, and repeat this")?;
+                return Ok(Finish::Stalled(progress.map_or(0, |(awaited, ..)| awaited)));
             }
             tokio::time::sleep(GLANCE).await;
         }
+        std::fs::remove_file(keyfile::former(&self.config.key_file)).context("cannot delete the old key")?;
+        Ok(Finish::Done(new))
     }
 }

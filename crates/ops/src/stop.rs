@@ -27,17 +27,25 @@ pub struct Verdict {
     pub stopping: Vec<PublicKey>,
 }
 
+/// What each committee must keep once the nodes have stopped.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Margin {
+    Quorum,
+    /// A quorum without any one more member.
+    Spare,
+}
+
 /// The committees of `nodes` must have been put to trial. A yes holds for a minute, or until they restart.
 /// It needs an operator's or a node's key among `keys`.
 pub async fn ask(
     http: &Http,
     survey: &Survey,
-    nodes: &[PublicKey],
+    (nodes, margin): (&[PublicKey], Margin),
     network: NsId,
     mut keys: impl Iterator<Item = SecretKey>,
 ) -> Result<Verdict> {
     let key = keys.find(|key| may_sign(survey, key.public()));
-    let verdict = ask_as(http, survey, nodes, network, key.as_ref()).await?;
+    let verdict = ask_as(http, survey, (nodes, margin), network, key.as_ref()).await?;
     ensure!(key.is_some() || !verdict.stalls.is_empty(), NO_KEY);
     Ok(verdict)
 }
@@ -46,16 +54,17 @@ pub async fn ask(
 pub async fn ask_as(
     http: &Http,
     survey: &Survey,
-    nodes: &[PublicKey],
+    (nodes, margin): (&[PublicKey], Margin),
     network: NsId,
     key: Option<&SecretKey>,
 ) -> Result<Verdict> {
-    let mut verdict = judge(http, survey, nodes, Vec::new()).await;
+    let judge = |stopping| judge(http, survey, (nodes, margin), stopping);
+    let mut verdict = judge(Vec::new()).await;
     if !verdict.stalls.is_empty() {
         return Ok(verdict);
     }
     let Some(key) = key else {
-        return Ok(judge(http, survey, nodes, stopping_fellows(http, survey, nodes).await).await);
+        return Ok(judge(stopping_fellows(http, survey, nodes).await).await);
     };
     let give_notice = |id, stopping| give_notice(http, survey, nodes, (network, key), id, stopping);
     for _ in 0..TRIES {
@@ -65,8 +74,7 @@ pub async fn ask_as(
             return Err(error);
         }
         let stopping = stopping_fellows(http, survey, nodes).await;
-        verdict =
-            if stopping.is_empty() { Verdict::default() } else { judge(http, survey, nodes, stopping).await };
+        verdict = if stopping.is_empty() { Verdict::default() } else { judge(stopping).await };
         if verdict.stalls.is_empty() {
             break;
         }
@@ -84,14 +92,6 @@ pub fn may_sign(survey: &Survey, key: PublicKey) -> bool {
         || survey.nodes.values().any(|node| !node.retired && [node.key, node.operator].contains(&key))
 }
 
-/// Some of `node`'s committees that would stall without it and one more member, if any would.
-pub fn stalls_after_another(survey: &Survey, node: PublicKey) -> Vec<Stall> {
-    let is_its = |stall: &Stall| survey.committees[&stall.committee].concerns(&[node]);
-    let without =
-        |other: &Node| Vec::from_iter(survey.stalls_without(&[node, other.key]).into_iter().filter(is_its));
-    fellows(survey, &[node]).into_iter().map(without).find(|stalls| !stalls.is_empty()).unwrap_or_default()
-}
-
 /// The other nodes that sit with `nodes`, or are about to.
 fn fellows<'a>(survey: &'a Survey, nodes: &[PublicKey]) -> Vec<&'a Node> {
     let theirs = survey.committees.values().filter(|committee| committee.concerns(nodes));
@@ -99,10 +99,25 @@ fn fellows<'a>(survey: &'a Survey, nodes: &[PublicKey]) -> Vec<&'a Node> {
     keys.into_iter().filter(|key| !nodes.contains(key)).filter_map(|key| survey.nodes.get(key)).collect()
 }
 
-async fn judge(http: &Http, survey: &Survey, nodes: &[PublicKey], stopping: Vec<PublicKey>) -> Verdict {
+async fn judge(
+    http: &Http,
+    survey: &Survey,
+    (nodes, margin): (&[PublicKey], Margin),
+    stopping: Vec<PublicKey>,
+) -> Verdict {
     let all = [nodes, &stopping].concat();
     let is_theirs = |stall: &Stall| survey.committees[&stall.committee].concerns(nodes);
-    let mut stalls = Vec::from_iter(survey.stalls_without(&all).into_iter().filter(is_theirs));
+    let without =
+        |stopped: &[PublicKey]| Vec::from_iter(survey.stalls_without(stopped).into_iter().filter(is_theirs));
+    let mut stalls = without(&all);
+    if stalls.is_empty() && margin == Margin::Spare {
+        let without_too = |other: &Node| without(&[&all[..], &[other.key]].concat());
+        stalls = fellows(survey, nodes)
+            .into_iter()
+            .map(without_too)
+            .find(|some| !some.is_empty())
+            .unwrap_or_default();
+    }
     if stalls.is_empty() {
         stalls.extend(survey::severed_without(http, survey, &all).await.into_iter().filter(is_theirs));
     }

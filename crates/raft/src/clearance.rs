@@ -16,6 +16,14 @@ use crate::{Member, Raft, Standing, StartId};
 pub(crate) struct Clearance<M> {
     wanted: Vec<(M, StartId)>,
     granted: Vec<(M, StartId)>,
+    /// The voters that may be [dormant](crate::dormant).
+    pub replaced: Vec<M>,
+}
+
+impl<M> Default for Clearance<M> {
+    fn default() -> Self {
+        Self { wanted: Vec::new(), granted: Vec::new(), replaced: Vec::new() }
+    }
 }
 
 impl<M: Member> Raft<M> {
@@ -30,7 +38,8 @@ impl<M: Member> Raft<M> {
     /// [`outrun`](Self::outrun).
     pub fn clear(&mut self, now: Duration, starts: Vec<(M, StartId)>) {
         mark("raft.cleared");
-        self.clearance = Some(Box::new(Clearance { wanted: Vec::new(), granted: starts }));
+        let clearance = self.clearance.get_or_insert_default();
+        (clearance.wanted, clearance.granted) = (Vec::new(), starts);
         self.advance_commit(now);
         self.resume_campaign(now);
     }
@@ -43,7 +52,7 @@ impl<M: Member> Raft<M> {
         let is_cleared = self.clearance.iter().flat_map(|one| &one.granted).any(names)
             || !rule("raft.cold_quorums_need_a_clearance");
         match self.trust(member, standing) {
-            Trust::Copy | Trust::Gated if !is_cleared => Trust::Uncleared,
+            Trust::Dormant | Trust::Copy | Trust::Gated if !is_cleared => Trust::Uncleared,
             trust => trust,
         }
     }
@@ -53,10 +62,8 @@ impl<M: Member> Raft<M> {
         let gated = answers.iter().filter(|(member, said)| !self.believes(*member, *said));
         let mut wanted = Vec::from_iter(gated.map(|(member, said)| (*member, said.start)));
         wanted.sort_unstable();
-        match &mut self.clearance {
-            Some(clearance) => clearance.wanted = wanted,
-            None if wanted.is_empty() => {}
-            None => self.clearance = Some(Box::new(Clearance { wanted, granted: Vec::new() })),
+        if self.clearance.is_some() || !wanted.is_empty() {
+            self.clearance.get_or_insert_default().wanted = wanted;
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Who is in a committee, and what makes a quorum of them.
 //!
 //! A quorum is a majority of ungated voters, or else every voter, in each half when joint. Every voter is not enough
-//! if a majority of them are copies, or if a gated one lacks a clearance.
+//! if a majority of them are copies or dormant, or if a gated one lacks a clearance.
 //! Elections and commits share that one definition.
 
 use std::fmt::Debug;
@@ -22,6 +22,7 @@ impl<M: Copy + Ord + Debug> Member for M {}
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Trust {
     Uncleared,
+    Dormant,
     Copy,
     Gated,
     Ungated,
@@ -126,8 +127,11 @@ fn half_index<M: Member>(half: &[M], answer: &impl Fn(M) -> (Index, Trust)) -> I
     let mut answers: Vec<(Index, Trust)> = half.iter().map(|voter| answer(*voter)).collect();
     answers.sort_unstable_by(|a, b| b.cmp(a));
     let by_majority = answers.iter().filter(|(_, trust)| *trust == Trust::Ungated).nth(half.len() / 2);
-    let copies = answers.iter().filter(|(_, trust)| *trust == Trust::Copy).count();
-    let are_cleared = answers.iter().all(|(_, trust)| *trust != Trust::Uncleared);
+    let count = |wanted: Trust| answers.iter().filter(|(_, trust)| *trust == wanted).count();
+    let dormant = count(Trust::Dormant);
+    let copies = count(Trust::Copy) + dormant;
+    // Dormant voters store nothing more, so the others must be a majority.
+    let are_cleared = count(Trust::Uncleared) == 0 && 2 * dormant < half.len();
     let excused = usize::from(!rule("raft.lost_members_count"));
     let by_everyone = answers
         .iter()

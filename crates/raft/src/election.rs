@@ -157,6 +157,11 @@ impl<M: Member> Raft<M> {
         if let Role::Seeker(seeker) = &self.role { Some(seeker.phase) } else { None }
     }
 
+    /// Whether it has voted for itself in this term, and may yet win.
+    pub(crate) fn is_standing(&self) -> bool {
+        matches!(self.phase(), Some(Phase::Flushing | Phase::Voting))
+    }
+
     /// Drops any leader or campaign, and waits a random time before the next.
     pub(crate) fn await_leader(&mut self, now: Duration) {
         self.enter_phase(now, Phase::Waiting);
@@ -287,7 +292,10 @@ impl<M: Member> Raft<M> {
             return;
         }
         let grants = [&seeker.grants[..], &[(self.me, self.standing())]].concat();
-        let grant = |voter| grants.iter().find(|(from, _)| *from == voter).map(|(_, standing)| *standing);
+        let grant = |voter| {
+            let given = grants.iter().find(|(from, _)| *from == voter).map(|(_, standing)| *standing);
+            given.or_else(|| self.stand_in(voter))
+        };
         let is_quorum = |trust: fn(&Self, M, Standing) -> Trust| {
             self.config().is_trusted_quorum(|voter| Some(trust(self, voter, grant(voter)?)))
         };
@@ -295,7 +303,9 @@ impl<M: Member> Raft<M> {
         let (phase, is_spent) = (seeker.phase, self.is_outrun() && seeker.phase == Phase::Voting);
         let won = !is_spent && is_quorum(Self::cleared_trust);
         if won || is_quorum(Self::trust) {
-            self.want_clearance(if won { &[] } else { &grants });
+            let voters = self.config().all_voters().filter(|_| !won);
+            let answers = Vec::from_iter(voters.filter_map(|voter| Some((voter, grant(voter)?))));
+            self.want_clearance(&answers);
         }
         match phase {
             Phase::PreVoting if won && self.is_disputed() => self.win_dispute(),

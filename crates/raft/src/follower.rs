@@ -204,10 +204,7 @@ impl<M: Member> Raft<M> {
         commit: Index,
         held_by_all: Index,
     ) {
-        let terms = entries.iter().map(|entry| entry.term);
-        if ![prev_term].into_iter().chain(terms).chain([self.vote.term]).is_sorted()
-            || !entries.iter().filter_map(|entry| entry.config.as_ref()).all(|config| config.is_well_formed())
-        {
+        if !self.is_well_formed(prev_term, &entries) {
             return mark("raft.malformed_append");
         }
         if let Role::Follower(follower) = &mut self.role {
@@ -220,14 +217,8 @@ impl<M: Member> Raft<M> {
             return self.owe(Owed::Miss(Box::new((prev_index, prev_term))));
         }
         self.set_adrift(false);
-        let (mut held, sent) = (prev_index, prev_index + entries.len() as Index);
-        for entry in entries {
-            let index = held + 1;
-            if index > base && self.log.term(index) != Some(entry.term) && !self.take_entry(index, entry) {
-                break;
-            }
-            held = index;
-        }
+        let sent = prev_index + entries.len() as Index;
+        let held = self.take_entries(prev_index, entries);
         let news = held > self.matched && held > last_before;
         self.matched = self.matched.max(held).max(base);
         self.hear_of_commit(commit, held_by_all);
@@ -235,6 +226,26 @@ impl<M: Member> Raft<M> {
         if !news && (held == sent || !rule("raft.full_backlog_is_silent")) {
             self.owe_ack();
         }
+    }
+
+    /// Whether a leader of this term or an earlier one could have sent `entries` after one of `prev_term`.
+    pub(crate) fn is_well_formed(&self, prev_term: Term, entries: &[Entry<M>]) -> bool {
+        let terms = entries.iter().map(|entry| entry.term);
+        [prev_term].into_iter().chain(terms).chain([self.vote.term]).is_sorted()
+            && entries.iter().filter_map(|entry| entry.config.as_ref()).all(|config| config.is_well_formed())
+    }
+
+    /// Puts `entries` after `held`, as far as it can. Returns the index of the last that the log holds.
+    pub(crate) fn take_entries(&mut self, mut held: Index, entries: Vec<Entry<M>>) -> Index {
+        for entry in entries {
+            let index = held + 1;
+            let is_new = index > self.log.base_index() && self.log.term(index) != Some(entry.term);
+            if is_new && !self.take_entry(index, entry) {
+                break;
+            }
+            held = index;
+        }
+        held
     }
 
     /// Takes the word of this term's leader.

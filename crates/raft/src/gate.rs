@@ -153,6 +153,7 @@ impl<M: Member> Raft<M> {
     pub(crate) fn trust(&self, member: M, standing: Standing) -> Trust {
         match standing {
             _ if self.believes(member, standing) => Trust::Ungated,
+            Standing::DORMANT => Trust::Dormant,
             Standing { is_copy: true, .. } if rule("raft.copies_make_no_quorum") => Trust::Copy,
             _ => Trust::Gated,
         }

@@ -122,7 +122,8 @@ impl<M: Member> Raft<M> {
     fn latest_answer(&self, voter: M) -> Option<(Index, Standing)> {
         let Role::Leader(leader) = &self.role else { return None };
         match leader.peer(voter) {
-            Some(peer) => Some((peer.matched, peer.standing?)),
+            Some(Peer { matched, standing: Some(standing), .. }) => Some((*matched, *standing)),
+            Some(_) => Some((self.log.last_index(), self.stand_in(voter)?)),
             None => (voter == self.me).then(|| (self.durable_index(), self.standing())),
         }
     }
@@ -150,8 +151,10 @@ impl<M: Member> Raft<M> {
 
     /// Whether the voters that `agree` are a quorum, by their latest answers.
     fn is_quorum(&self, agrees: impl Fn(M) -> bool) -> bool {
-        self.config()
-            .is_trusted_quorum(|voter| agrees(voter).then(|| self.weighed_answer(voter, Self::trust).1))
+        self.config().is_trusted_quorum(|voter| {
+            Some(self.weighed_answer(voter, Self::trust).1)
+                .filter(|trust| agrees(voter) || *trust == Trust::Dormant)
+        })
     }
 
     /// Takes office. The first entry also rejoins the voters that need it.

@@ -27,6 +27,7 @@ mod clearance;
 mod config;
 mod disk;
 mod dispute;
+mod dormant;
 mod effect;
 mod election;
 mod follower;
@@ -42,6 +43,7 @@ mod start;
 mod timing;
 
 pub use config::{Config, MAX_MEMBERS, Member};
+pub use dormant::{Legacy, Outline};
 pub use effect::{Effect, Vote};
 pub use election::Vacancy;
 pub use gate::{Gate, Proven, Standing};

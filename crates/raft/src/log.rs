@@ -117,6 +117,12 @@ impl<M: Member> Log<M> {
         total(through).saturating_sub(total(after))
     }
 
+    /// The entries after `after` and up to `through`: the first, and as many more as keep to `bytes`.
+    pub fn part(&self, after: Index, through: Index, bytes: u64) -> Vec<Entry<M>> {
+        let fits = |index: &Index| *index == after + 1 || self.bytes_between(after, *index) <= bytes;
+        (after + 1..=through).take_while(fits).filter_map(|index| self.entry(index).cloned()).collect()
+    }
+
     pub fn config(&self) -> &Config<M> {
         self.config_at(Index::MAX)
     }

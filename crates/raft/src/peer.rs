@@ -259,12 +259,7 @@ impl<M: Member> Peer<M> {
         let prev = self.sent;
         let has_room = log.bytes_between(self.settled, prev) < timing.in_flight_bytes;
         let carries = if self.probing { self.due == Due::WithEntries } else { has_room };
-        let mut entries: Vec<Entry<M>> = (prev + 1..=limit)
-            .take_while(|index| {
-                carries && (*index == prev + 1 || log.bytes_between(prev, *index) <= timing.append_bytes())
-            })
-            .filter_map(|index| log.entry(index).cloned())
-            .collect();
+        let mut entries = if carries { log.part(prev, limit, timing.append_bytes()) } else { Vec::new() };
         if !entries.is_empty()
             && !may_carry(self.member, log.bytes_between(prev, prev + entries.len() as Index))
         {

@@ -32,6 +32,11 @@ impl<M: Member> Raft<M> {
         self.rejection = Some(Box::new(Rejection { index, repeats, at: now, term: self.vote.term }));
     }
 
+    /// Whether the last entry that failed was at `index`, where the log now ends.
+    pub(crate) fn has_rejected(&self, index: Index) -> bool {
+        self.rejection.as_ref().is_some_and(|last| last.index == index && self.log.last_index() < index)
+    }
+
     /// Whether this term's leader has just sent a bad entry, and is not heard.
     pub(crate) fn shuns_leader(&self, now: Duration) -> bool {
         self.rejection

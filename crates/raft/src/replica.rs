@@ -318,7 +318,11 @@ impl<M: Member> Raft<M> {
     }
 
     pub(crate) fn is_plausible(&self, from: M, term: Term) -> bool {
-        from != self.me && term.saturating_sub(self.vote.term) <= MAX_TERM_JUMP
+        from != self.me && self.is_plausible_term(term)
+    }
+
+    pub(crate) fn is_plausible_term(&self, term: Term) -> bool {
+        term.saturating_sub(self.vote.term) <= MAX_TERM_JUMP
     }
 
     pub(crate) fn send(&mut self, to: M, message: Message<M>) {

@@ -26,7 +26,17 @@ impl Successions {
 impl Roster {
     /// The key under which the data folder of `node` goes on, if that is another.
     pub fn heir(&self, node: PublicKey) -> Option<PublicKey> {
-        std::iter::successors(Some(node), |key| self.successions.nodes.get(key).copied()).skip(1).last()
+        self.heirs(node).last()
+    }
+
+    /// Each key that has replaced this one of a node, in their order.
+    pub fn heirs(&self, node: PublicKey) -> impl Iterator<Item = PublicKey> {
+        std::iter::successors(Some(node), |key| self.successions.nodes.get(key).copied()).skip(1)
+    }
+
+    /// The latest key of a node, which stands for all that it has had.
+    pub fn node_of(&self, key: PublicKey) -> PublicKey {
+        self.heir(key).unwrap_or(key)
     }
 
     /// This key of an operator, and then each that has replaced it.

@@ -18,8 +18,8 @@ const TRIES: usize = 5;
 const REST: Duration = ms(3_000);
 
 impl World {
-    /// Ends every fault. An operator vouches only if a node or disk was lost or a key is being replaced, and only for disks that
-    /// were never damaged.
+    /// Ends every fault. An operator vouches only if a node or disk was lost, or a network of 0.6.0 waits for a former
+    /// key, and only for disks that were never damaged.
     pub fn heal(&mut self) {
         self.tell("everything heals");
         self.rogue_hangs_up();
@@ -43,8 +43,8 @@ impl World {
     }
 
     pub(crate) fn vouch_if_needed(&mut self) {
-        let lacks_a_member =
-            self.hosts.iter().any(|host| host.has_new_disk || host.is_given_up) || self.is_changing_a_key();
+        let lacks_a_member = self.hosts.iter().any(|host| host.has_new_disk || host.is_given_up)
+            || self.lacks_a_former_key_before_the_raise();
         for node in self.nodes() {
             if lacks_a_member && !self.hosts[node].is_damaged {
                 self.command(node, Command::Vouch);

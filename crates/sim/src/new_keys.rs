@@ -1,15 +1,25 @@
 //! Replaces a node's key, as `keelway node rotate-key` does.
 
 use crate::dice::ms;
+use crate::driver::Process;
+use crate::host::Host;
 use crate::trace::say;
-use crate::world::{Failure, World};
+use crate::world::{Event, Failure, World};
 use keelway_format::{Action, Change, PublicKey, Role, SecretKey};
+use keelway_marks::{mark, rule};
 use keelway_protocol::Draft;
-use keelway_roster::Record;
+use keelway_roster::{Record, version::V0_7};
+use std::time::Duration;
+
+/// As in the node's driver.
+const NEXT_KEY_CHECK: Duration = ms(5_000);
 
 impl World {
     /// The node's operator lists a new key for it, and does not wait.
     pub fn post_new_key(&mut self, user: usize, node: usize) {
+        if self.hosts[node].next_key.is_none() {
+            self.after(NEXT_KEY_CHECK, Event::LookAtKey(node));
+        }
         let key = self.hosts[node].next_key.take().map_or_else(|| self.new_key(), |(key, _)| key);
         let operator = self.operator_keys[node].clone();
         let (old, new, url) = (self.key_of(node), key.public(), self.cards[node].url.clone());
@@ -20,6 +30,10 @@ impl World {
         self.hosts[node].next_key = Some((key, listing));
     }
 
+    pub fn next_key_of(&self, node: usize) -> Option<PublicKey> {
+        self.hosts[node].next_key.as_ref().map(|(key, _)| key.public())
+    }
+
     /// Restarts the node with its next key, if some node's roster has that. Returns whether it did.
     pub fn take_new_key(&mut self, node: usize) -> bool {
         let Some((key, _)) = &self.hosts[node].next_key else { return false };
@@ -27,6 +41,22 @@ impl World {
         let is_listed = books.any(|process| process.peers.contains(&key.public()));
         let listed = self.hosts[node].next_key.take_if(|_| is_listed);
         listed.map(|(key, _)| self.restart_as(node, key)).is_some()
+    }
+
+    /// As the node's driver, it takes a next key that nobody has put in place, once the present one is refused.
+    pub(crate) fn look_at_key(&mut self, node: usize) {
+        let Host { process, next_key: Some((key, _)), .. } = &self.hosts[node] else { return };
+        let is_spent = |process: &Process| {
+            process.frozen.is_none() && process.node.status(self.clock(node)).key_is_spent
+        };
+        if process.as_ref().is_some_and(is_spent) && rule("node.spent_keys_give_way") {
+            mark("sim.node_takes_its_next_key_itself");
+            let key = key.clone();
+            self.hosts[node].next_key = None;
+            self.restart_as(node, key);
+        } else {
+            self.after(NEXT_KEY_CHECK, Event::LookAtKey(node));
+        }
     }
 
     /// Both steps, through the node `via`.
@@ -47,21 +77,30 @@ impl World {
         self.start(node);
     }
 
-    /// Whether a key has yet to start, or a former one still has a seat. Either is then a node that cannot answer.
-    pub(crate) fn is_changing_a_key(&self) -> bool {
-        let is_former = |key: PublicKey| self.node_with(key).is_none() && self.host_of(key).is_some();
-        let has_former_seat = || {
-            let replicas =
-                self.nodes().filter_map(|node| self.status(node)).flat_map(|status| status.replicas);
-            replicas.flat_map(|replica| [replica.members, replica.outgoing]).flatten().any(is_former)
+    /// Whether a replica has a former key among its voters, and no majority of others that are not gated. Only from
+    /// version 13 on can it start without a vouch, and `status` asks for one until then.
+    pub(crate) fn lacks_a_former_key_before_the_raise(&self) -> bool {
+        let is_former = |key: &PublicKey| self.node_with(*key).is_none() && self.host_of(*key).is_some();
+        let is_short = |committee: &str, half: &[PublicKey]| {
+            let seats =
+                half.iter().filter_map(|key| self.status(self.node_with(*key)?)).flat_map(|it| it.replicas);
+            let ungated = seats.filter(|seat| seat.committee == committee && !seat.gated).count();
+            half.iter().any(is_former) && 2 * ungated <= half.len()
         };
-        self.hosts.iter().any(|host| host.next_key.is_some())
-            || (self.hosts.iter().any(|host| !host.former_keys.is_empty()) && has_former_seat())
+        let rotated = self.hosts.iter().any(|host| !host.former_keys.is_empty());
+        let statuses = self.nodes().filter(|_| rotated).filter_map(|node| self.status(node));
+        let mut replicas = statuses.filter(|it| it.network_version < V0_7).flat_map(|it| it.replicas);
+        let lacks = replicas
+            .any(|one| is_short(&one.committee, &one.members) || is_short(&one.committee, &one.outgoing));
+        if lacks {
+            mark("sim.key_change_needs_a_vouch_before_the_raise");
+        }
+        lacks
     }
 
     /// The node that runs under this key, or has before.
     pub fn host_of(&self, key: PublicKey) -> Option<usize> {
-        let had_it = |host: &crate::host::Host| host.former_keys.iter().any(|former| former.public() == key);
+        let had_it = |host: &Host| host.former_keys.iter().any(|former| former.public() == key);
         self.node_with(key).or_else(|| self.hosts.iter().position(had_it))
     }
 

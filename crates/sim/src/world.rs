@@ -76,6 +76,8 @@ pub(crate) enum Event {
     /// Part of a long message from the first node has reached the second.
     Trickle(usize, usize),
     Start(usize),
+    /// The node looks whether it has a next key, and must take that.
+    LookAtKey(usize),
     Poll(Life),
     RunJobs(Life),
     Done(Life, Box<Done>),
@@ -298,6 +300,7 @@ impl World {
             Event::Ended(socket) => self.ended(socket),
             Event::Trickle(from, to) => self.trickle(from, to),
             Event::Start(node) => self.start(node),
+            Event::LookAtKey(node) => self.look_at_key(node),
             Event::Poll(life) if self.is_alive(life) => self.poll_if_due(life.node),
             Event::RunJobs(life) if self.is_alive(life) => self.run_jobs(life.node),
             Event::Done(life, done) if self.is_alive(life) => self.feed(life.node, Input::Done(*done)),

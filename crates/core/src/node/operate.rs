@@ -22,6 +22,7 @@ impl Node {
         Status {
             listed: is_peer && host.control.folded.roster.nodes.contains_key(&host.out.me),
             syncing: host.storage.is_syncing(),
+            key_is_spent: host.is_key_spent() && !self.committees.iter().any(votes),
             roster_size: host.control.folded.roster.size,
             roster_root: host.control.folded.root_in_use(),
             version: host.tuning.version,

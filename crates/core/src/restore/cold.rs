@@ -7,6 +7,7 @@
 
 use super::Wait;
 use super::arrivals::Vouches;
+use super::legacies::{self, Legacies};
 use super::roll_call::Call;
 use crate::Awaited;
 use crate::control::roster::readings::FreshRead;
@@ -20,6 +21,7 @@ pub(crate) struct Ask {
     /// As they were heard before anything was asked.
     pub(super) starts: Vec<(Member, StartId)>,
     pub(super) vouches: Vouches,
+    pub(super) legacies: Legacies,
     read: Option<FreshRead>,
     pub(super) call: Option<Call>,
     pub(super) wait: Wait,
@@ -32,7 +34,8 @@ impl Ask {
         let is_bearing_it = replica.is_bearing(network) && rule("core.parents_of_the_roster_call_the_roll");
         let call = (replica.owns(network) || is_bearing_it).then(|| Call::new(replica, host));
         let read = (!replica.owns(network)).then(|| host.control.folded.readings.ask());
-        Self { starts, vouches: Vouches::default(), read, call, wait }
+        let legacies = Legacies::new(&starts, replica, host);
+        Self { starts, vouches: Vouches::default(), legacies, read, call, wait }
     }
 
     /// None once it is answered.
@@ -44,13 +47,15 @@ impl Ask {
             Some(call) => call.awaited(replica, host),
             None => Some(Awaited::Roster),
         };
-        awaited.filter(|_| !self.vouches.suffice(&self.starts, replica, host))
+        let awaited = awaited.filter(|_| !self.vouches.suffice(&self.starts, replica, host));
+        self.legacies.awaited(replica, host).or(awaited)
     }
 }
 
 pub(crate) fn drive(replica: &mut Replica, host: &mut Host) {
     let (committee, now) = (replica.committee, host.now.elapsed);
     let known = host.restore.asks.remove(&committee);
+    legacies::note_replaced(replica, host);
     let Some(starts) = replica.raft.wants_clearance() else { return };
     let mut ask = match known {
         Some(ask) if ask.starts == starts => ask,

@@ -4,7 +4,7 @@
 //! their old images. So the charter must be wherever a [cold start](super::cold) would look: in the roster, and with
 //! half the [outsiders](super::roll_call) if any earlier log of the committee held the roster.
 
-use super::roll_call::{lost_in_turn, outsiders};
+use super::roll_call::{keys_of, lost_in_turn, node_of, outsiders};
 use super::{Rounds, Wait, named};
 use crate::Awaited;
 use crate::control::roster::readings::FreshRead;
@@ -132,13 +132,13 @@ impl Leaving {
             return Some(Awaited::Record);
         }
         let losses = lost_in_turn(self.generation, &folded.roster, &host.directory);
-        let mut unkept = outsiders(in_service(&folded.roster), outgoing, &losses[0]);
-        unkept.retain(|node| !self.kept_by.contains(node));
+        let mut unkept = outsiders(in_service(&folded.roster), outgoing, &losses[0], &folded.roster);
+        self.kept_by.iter().for_each(|key| _ = unkept.remove(&node_of(*key, &folded.roster)));
         // Only those on a list that falls short hold the move up.
         let mut awaited = BTreeSet::new();
         folded.turnover.each_list(&folded.roster, tenure(replica), |serving| {
             for lost in &losses[..if rule("core.lists_after_decrees_are_told") { losses.len() } else { 1 }] {
-                let list = outsiders(serving.iter().copied(), outgoing, lost);
+                let list = outsiders(serving.iter().copied(), outgoing, lost, &folded.roster);
                 if 2 * list.intersection(&unkept).count() > list.len() {
                     awaited.extend(list.intersection(&unkept).copied());
                 }
@@ -149,9 +149,9 @@ impl Leaving {
         }
         if self.rounds.is_due(replica, host.now.elapsed) {
             let chain = host.chain(&committee);
-            unkept.iter().for_each(|node| {
-                host.out.send(*node, Message::Keep(committee, self.generation, chain.clone()))
-            });
+            for node in keys_of(|node| unkept.contains(node), &host.control.folded.roster, host) {
+                host.out.send(node, Message::Keep(committee, self.generation, chain.clone()));
+            }
         }
         Some(Awaited::Keepers { among: named(awaited.iter()) })
     }

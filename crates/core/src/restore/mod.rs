@@ -6,6 +6,7 @@ pub(crate) mod cold;
 pub(crate) mod decrees;
 pub(crate) mod former;
 pub(crate) mod leaving;
+pub(crate) mod legacies;
 pub(crate) mod roll_call;
 mod salvage;
 pub(crate) mod successors;

@@ -8,28 +8,58 @@ use super::{Rounds, named};
 use crate::Awaited;
 use crate::control::roster::turnover::in_service;
 use crate::host::Host;
-use keelway_format::{
-    Certified, Directory, DiskId, Head, Member, NodeInfo, Prefix, PublicKey, Statement, era_of,
-};
+use keelway_format::{Certified, Directory, DiskId, Head, Member, Prefix, PublicKey, Statement, era_of};
 use keelway_marks::{mark, rule};
 use keelway_member::committees::Committees;
 use keelway_member::messages::cold::RollCall;
 use keelway_member::messages::peer::Message;
 use keelway_member::replica::{Replica, proven};
 use keelway_roster::Roster;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-/// The outsiders among the nodes `in_service`, for a log with these members.
+/// The outsiders among the nodes `in_service`, for a log with these members. Each has its latest key in `roster`.
 pub(super) fn outsiders(
     in_service: impl Iterator<Item = PublicKey>,
     members: &[Member],
     lost: &BTreeSet<PublicKey>,
+    roster: &Roster,
 ) -> BTreeSet<PublicKey> {
-    let mut nodes = BTreeSet::from_iter(in_service.filter(|node| !lost.contains(node)));
+    let node_of = |key| node_of(key, roster);
+    let mut nodes = BTreeSet::from_iter(in_service.filter(|node| !lost.contains(node)).map(node_of));
     let seated = members.iter().filter(|_| rule("core.members_are_no_outsiders"));
-    seated.for_each(|member| _ = nodes.remove(&member.node));
+    seated.for_each(|member| _ = nodes.remove(&node_of(member.node)));
     nodes
+}
+
+/// The key by which an outsider is counted, whichever of its keys it runs under.
+pub(super) fn node_of(key: PublicKey, roster: &Roster) -> PublicKey {
+    if rule("core.outsiders_keys_are_one_node") { roster.node_of(key) } else { key }
+}
+
+/// The peers under which `nodes` may be running. A former key is one only for a short while after its last seat.
+pub(super) fn keys_of(is_asked: impl Fn(&PublicKey) -> bool, roster: &Roster, host: &Host) -> Vec<PublicKey> {
+    let keys = roster.nodes.keys().copied().filter(|key| is_asked(&node_of(*key, roster)));
+    keys.filter(|key| is_asked(key) || host.is_peer(key)).collect()
+}
+
+/// The roster as the log has it. The node's copy may lack the latest entries, and cannot be read on without the quorum
+/// that is in question.
+pub(super) fn roster_of(replica: &Replica, host: &Host) -> Arc<Roster> {
+    let folded = &host.control.folded;
+    match rule("core.outsiders_are_those_of_the_log") {
+        true => {
+            folded.readings.as_of_log(&folded.roster, &replica.unapplied_entries(host.directory.network()))
+        }
+        false => folded.roster.clone(),
+    }
+}
+
+pub(super) fn question(Replica { committee, raft, .. }: &Replica, token: u64) -> RollCall {
+    let (generation, last_index) = (raft.config().generation, raft.last_index());
+    let last_term = raft.term_at(last_index).unwrap_or(0);
+    RollCall { committee: *committee, token, generation, last_term, last_index }
 }
 
 /// The nodes that a log of this generation takes for lost: at the start of its era, and after each decree in `roster`.
@@ -64,10 +94,11 @@ fn returned(generation: u64, directory: &Directory) -> BTreeSet<PublicKey> {
 
 pub(crate) struct Call {
     question: RollCall,
+    roster: Arc<Roster>,
     /// A joint charter has a list for each half, since it may never have been committed.
     lists: Vec<BTreeSet<PublicKey>>,
     /// The outsiders that have yet to answer from their listed disks.
-    silent: BTreeMap<PublicKey, NodeInfo>,
+    silent: BTreeSet<PublicKey>,
     /// Those among them that have answered from other disks. Only their listed disks could make them count.
     on_new_disks: BTreeSet<PublicKey>,
     rounds: Rounds,
@@ -77,30 +108,16 @@ pub(crate) struct Call {
 
 impl Call {
     pub fn new(replica: &Replica, host: &mut Host) -> Self {
-        let (raft, folded, now) = (&replica.raft, &host.control.folded, host.now.elapsed);
-        let (config, last_index) = (raft.config(), raft.last_index());
-        // The node's copy may lack the latest listings, and cannot be read on without the quorum that is in question.
-        let roster = match rule("core.outsiders_are_those_of_the_log") {
-            true => folded
-                .readings
-                .as_of_log(&folded.roster, &replica.unapplied_entries(host.directory.network())),
-            false => Roster::clone(&folded.roster),
-        };
+        let (config, roster, now) = (replica.raft.config(), roster_of(replica, host), host.now.elapsed);
         let halves = [&config.voters, &config.outgoing].into_iter().filter(|half| !half.is_empty());
         let lost = lost_in_turn(config.generation, &roster, &host.directory).pop().unwrap_or_default();
         // No move has told the list with those that are back, so it can only be called beside the other.
         let gone = &lost - &returned(config.generation, &host.directory);
-        let lists =
-            halves.flat_map(|half| [&lost, &gone].map(|lost| outsiders(in_service(&roster), half, lost)));
+        let lists = halves
+            .flat_map(|half| [&lost, &gone].map(|lost| outsiders(in_service(&roster), half, lost, &roster)));
         let lists = Vec::from_iter(BTreeSet::from_iter(lists));
         let listens = lists.iter().any(BTreeSet::is_empty) && rule("core.logs_without_outsiders_listen");
-        let question = RollCall {
-            committee: replica.committee,
-            token: host.out.token(),
-            generation: config.generation,
-            last_term: raft.term_at(last_index).unwrap_or(0),
-            last_index,
-        };
+        let question = question(replica, host.out.token());
         // Retired and lost nodes do not count, but they too may hold a proof.
         let is_other = |node: &&PublicKey| !lists.iter().any(|list| list.contains(node));
         for node in host.member.nodes.keys().filter(is_other) {
@@ -108,7 +125,8 @@ impl Call {
         }
         Self {
             question,
-            silent: lists.iter().flatten().map(|node| (*node, roster.nodes[node].info.clone())).collect(),
+            roster,
+            silent: lists.iter().flatten().copied().collect(),
             lists,
             on_new_disks: BTreeSet::new(),
             rounds: Rounds::default(),
@@ -120,23 +138,23 @@ impl Call {
     pub fn awaited(&mut self, replica: &mut Replica, host: &mut Host) -> Option<Awaited> {
         let lacking = |list: &BTreeSet<PublicKey>| {
             let needed = if rule("core.roll_calls_need_a_majority") { list.len() / 2 + 1 } else { 1 };
-            let present = list.iter().filter(|node| !self.silent.contains_key(node)).count();
+            let present = list.iter().filter(|node| !self.silent.contains(node)).count();
             needed.min(list.len()).saturating_sub(present)
         };
         let more = self.lists.iter().map(lacking).max().filter(|_| rule("core.the_roll_is_called"));
         if let Some(more @ 1..) = more {
             if self.rounds.is_due(replica, host.now.elapsed) {
-                for (node, info) in &self.silent {
-                    host.admit_listed(info);
-                    host.out.send(*node, Message::RollCall(self.question));
+                for node in keys_of(|node| self.silent.contains(node), &self.roster, host) {
+                    host.admit_listed(&self.roster.nodes[&node].info);
+                    host.out.send(node, Message::RollCall(self.question));
                 }
             }
             let may_come =
-                |node: &&PublicKey| self.silent.contains_key(node) && !self.on_new_disks.contains(node);
+                |node: &&PublicKey| self.silent.contains(node) && !self.on_new_disks.contains(node);
             let may_pass =
                 self.lists.iter().all(|list| list.iter().filter(may_come).count() >= lacking(list));
             return Some(match may_pass {
-                true => Awaited::Outsiders { more, among: named(self.silent.keys().filter(may_come)) },
+                true => Awaited::Outsiders { more, among: named(self.silent.iter().filter(may_come)) },
                 false => Awaited::Vouching { on_new_disks: named(self.on_new_disks.iter()) },
             });
         }
@@ -147,8 +165,8 @@ impl Call {
     }
 }
 
-/// Says that this node is present, or else sends its proof of something that the caller's log lacks.
-pub(crate) fn answer(from: PublicKey, call: RollCall, disk: DiskId, host: &mut Host) {
+/// Sends `present`, or else this node's proof of something that the caller's log lacks.
+pub(crate) fn answer(from: PublicKey, call: RollCall, present: Message, host: &mut Host) {
     let (directory, committee) = (&host.directory, call.committee);
     // The caller is sent the decree as any peer is.
     if directory.era_at(&committee) > era_of(call.generation) {
@@ -169,7 +187,7 @@ pub(crate) fn answer(from: PublicKey, call: RollCall, disk: DiskId, host: &mut H
     let answer = match (later, head.filter(|head| is_later(&head.certificate.statement))) {
         (Some(handover), _) => Message::Chain(host.chain(&handover.item.committee)),
         (None, Some(head)) => Message::RosterHead(Box::new(head.clone())),
-        (None, None) => Message::Present(committee, call.token, disk),
+        (None, None) => present,
     };
     host.oblige(from, answer);
 }
@@ -182,11 +200,14 @@ pub(crate) fn hear_present(
 ) {
     let call = host.restore.asks.get_mut(&committee).and_then(|ask| ask.call.as_mut());
     let Some(call) = call.filter(|call| call.question.token == token) else { return };
-    let is_listed = |info: &NodeInfo| info.disk == disk || !rule("core.outsiders_answer_from_listed_disks");
+    let is_listed = |node: &PublicKey| {
+        call.roster.nodes[node].info.disk == disk || !rule("core.outsiders_answer_from_listed_disks")
+    };
+    let from = node_of(from, &call.roster);
     let is_news = match call.silent.get(&from).map(is_listed) {
         Some(true) => {
             call.on_new_disks.remove(&from);
-            call.silent.remove(&from).is_some()
+            call.silent.remove(&from)
         }
         Some(false) => call.on_new_disks.insert(from),
         None => false,

@@ -133,7 +133,12 @@ impl Lead {
                 disk,
             }))
         };
-        nodes.iter().map(seat).collect()
+        let seats: Vec<Member> = nodes.iter().map(seat).collect::<Result<_, _>>()?;
+        if seats.iter().any(|seat| replica.is_unstarted_heir(seat, host)) {
+            Err(CommandError::Busy)
+        } else {
+            Ok(seats)
+        }
     }
 
     /// Aims at an operator's choice, which is then kept.

@@ -47,6 +47,7 @@ impl Host {
         let round = match message {
             Message::ChainAfter(..)
             | Message::RollCall(_)
+            | Message::WhatIsLeft(..)
             | Message::Describe(_)
             | Message::TicketsOf(_)
             | Message::WhichTicket(_) => {

@@ -248,6 +248,10 @@ pub enum Message {
     TicketsOf(PublicKey),
     /// They prove themselves, as those do that a client shows.
     Tickets(Vec<Ticket>),
+    /// A roll call to the node of a dormant seat, with the outline of the caller's log. Answered by `Left`.
+    WhatIsLeft(super::cold::RollCall, keelway_raft::Outline),
+    /// As `Present`, with what the sender holds of that committee.
+    Left(Prefix, u64, keelway_format::DiskId, Box<keelway_raft::Legacy<Member>>),
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

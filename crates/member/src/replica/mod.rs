@@ -8,6 +8,7 @@ mod carry;
 mod catch_up;
 mod certifier;
 mod commits;
+mod dormant;
 mod ends;
 mod entries;
 mod fetches;
@@ -119,6 +120,8 @@ pub struct Replica {
     /// Since when it has been in touch with a majority, as far as it can tell.
     pub steady_since: Duration,
     is_said_to_be_viable: bool,
+    /// The committed batch that a dormant seat has found invalid.
+    invalid_at: Option<Index>,
     watched: Option<PublicKey>,
     /// When to be driven again, for reasons other than Raft's.
     pub(crate) wake_at: Option<Duration>,
@@ -199,6 +202,7 @@ impl Replica {
             leaderless_since: Some(now),
             steady_since: now,
             is_said_to_be_viable: false,
+            invalid_at: None,
             watched: None,
             wake_at: None,
             due_at: None,
@@ -506,20 +510,6 @@ impl Replica {
         self.apply(host);
         if self.deliver(host) {
             self.perform_effects(host);
-        }
-    }
-
-    /// Whether its seat is that of a key which the node has since replaced.
-    pub fn is_dormant(&self, host: &Host) -> bool {
-        self.seat.member.node != host.out.me
-    }
-
-    /// All that a dormant replica does in place of [`Replica::advance`].
-    pub fn end_replay(&mut self, host: &mut Host) {
-        self.wake_at = None;
-        if self.applied < self.raft.commit() {
-            self.check(host);
-            self.apply(host);
         }
     }
 

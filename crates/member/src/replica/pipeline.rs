@@ -230,7 +230,12 @@ impl Replica {
                     host.storage.renounce(why);
                     break;
                 }
-                Check::Invalid(_) if is_dormant => {
+                // What comes before it is applied first.
+                Check::Invalid(_) if is_dormant && self.checked > 0 => break,
+                Check::Invalid(why) if is_dormant => {
+                    if self.invalid_at.replace(index) != Some(index) {
+                        host.out.event(Event::Rejected { committee: self.committee, why });
+                    }
                     self.rewind(host);
                     break;
                 }

@@ -66,6 +66,16 @@ pub enum Rule {
     Approvals,
     /// A member goes along with a joint entry that has them, whatever it thinks by then.
     NeverWithheld,
+    /// A dormant seat counts in a cold quorum, as a copy.
+    HeirStandsIn,
+    /// But only for a counter whose log reaches its own,
+    LegacyIsReached,
+    /// and whose term is later.
+    HeirPassesOnTerm,
+    /// A member may take the entries that it lacks of a dormant seat's log.
+    TailIsInherited,
+    /// A leader aims at a new key only once that has started.
+    AimAfterRestart,
 }
 
 /// One search. Members are numbered from 0.
@@ -107,6 +117,8 @@ pub struct Bounds {
     pub approvals: bool,
     /// The members that never say anything.
     pub dead: Members,
+    /// The member that may restart under a new key.
+    pub new_key: Option<Member>,
     pub vouches: u8,
     pub without: Option<Rule>,
 }
@@ -133,6 +145,7 @@ impl Bounds {
         named_lost: None,
         approvals: false,
         dead: Members::NONE,
+        new_key: None,
         vouches: 0,
         without: None,
     };

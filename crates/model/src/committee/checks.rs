@@ -77,6 +77,10 @@ pub const POWER_CUT_IN_A_MOVE: Bounds =
     Bounds { voters: Members::of(&[0, 1]), new_voters: Some(Members::of(&[1, 2])), reboots: 1, ..COLD };
 pub const POWER_CUT_IN_A_BIRTH: Bounds =
     Bounds { voters: Members::of(&[0, 1]), terms: [2, 1], child_takes_roster: true, reboots: 2, ..COLD };
+/// A member may take a new key at any step, and another may reboot.
+pub const POWER_CUT_IN_A_NEW_KEY: Bounds = Bounds { new_key: Some(2), reboots: 1, terms: [1, 0], ..COLD };
+/// The same, where the other returns from an image.
+pub const NEW_KEY_AND_RESTORE: Bounds = Bounds { new_key: Some(2), restorable: Members::of(&[1]), ..COLD };
 /// One member is named lost and runs on. The others store the decree, and may then return from images.
 pub const DECREE: Bounds = Bounds {
     terms: [1, 0],
@@ -123,6 +127,8 @@ const QUICK: &[(&str, Bounds)] = &[
     ("shrink", SHRINK),
     ("power cut in a move", POWER_CUT_IN_A_MOVE),
     ("power cut in a birth", POWER_CUT_IN_A_BIRTH),
+    ("power cut in a new key", POWER_CUT_IN_A_NEW_KEY),
+    ("new key and restore", NEW_KEY_AND_RESTORE),
     ("approval", APPROVAL),
 ];
 
@@ -141,6 +147,7 @@ const WIDE: &[(&str, Bounds)] = &[
     ("carve-out and moved disk", Bounds { moves: true, ..CARVE_OUT }),
     ("carve-out and change", Bounds { terms: [1, 1], ..CHANGE_AND_RESTORE }),
     ("power cut in a move of three", Bounds { new_voters: MOVE, reboots: 2, terms: [1, 0], ..COLD }),
+    ("new key and backups", Bounds { backups: true, writes: 1, ..NEW_KEY_AND_RESTORE }),
     ("approval, 2 terms", Bounds { terms: [2, 0], ..APPROVAL }),
 ];
 

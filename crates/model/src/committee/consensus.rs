@@ -94,7 +94,7 @@ impl Bounds {
             return false;
         };
         config.has_quorum(self, |voter| {
-            answer(voter).map(|said| Standing {
+            answer(voter).or(self.stand_in(state, voter)).map(|said| Standing {
                 is_ungated: counter.believes(self, voter, said),
                 is_copy: said.is_copy,
                 is_cleared: is_cleared(voter, said),
@@ -163,6 +163,7 @@ impl Bounds {
                 is_next && is_settled && replica.find(Kind::Joint)? <= replica.commit && self.may_leave(state)
             }
             Kind::CarveOut => is_next && self.terms[1] > 0 && replica.config(self)?.outgoing == Members::NONE,
+            Kind::Aim => is_next && self.may_aim(state, &replica),
             Kind::Rejoin(..) => false,
         })?;
         state.used.writes += u8::from(kind == Kind::Write);
@@ -246,7 +247,7 @@ impl Bounds {
     /// changed, three or more must also manage with any one member down.
     pub(crate) fn is_electable(&self, state: &State) -> bool {
         let same_starts = state.starts == [0; MAX_MEMBERS] && !state.copies.contains(&OldCopy::Restored);
-        let has_spare = self.dead == Members::NONE && self.voters.iter().count() > 2;
+        let has_spare = self.dead.with(state.dormant) == Members::NONE && self.voters.iter().count() > 2;
         let mut outages = self.members().filter(|_| same_starts && has_spare).map(Some).chain([None]);
         outages.all(|down| {
             [Committee::Parent, Committee::Child].iter().all(|it| self.can_elect(state, *it, down))
@@ -259,7 +260,10 @@ impl Bounds {
         let wins = |member: Member| {
             let stands =
                 state.replica(committee, member).is_some_and(|replica| self.may_campaign(replica, member));
-            let is_cleared = |_, _| !self.cold_starts || self.would_clear(state, committee, member);
+            let is_cleared = |_, _| {
+                !self.cold_starts
+                    || self.would_clear(state, committee, member) && self.can_reach_legacy(state, member)
+            };
             stands
                 && self.is_quorum(state, committee, member, is_cleared, |voter| {
                     let grants = up().any(|one| one == voter)
@@ -274,7 +278,7 @@ impl Bounds {
 }
 
 /// Whether one log is a prefix of the other.
-fn agree(one: &[Entry], other: &[Entry]) -> bool {
+pub(crate) fn agree(one: &[Entry], other: &[Entry]) -> bool {
     one.iter().zip(other).all(|(a, b)| a == b)
 }
 

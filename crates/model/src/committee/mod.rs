@@ -1,4 +1,5 @@
-//! One committee and its child, vote by vote: Raft, the restart gate, moves, carve-outs, cold starts and a decree.
+//! One committee and its child, vote by vote: Raft, the restart gate, moves, carve-outs, cold starts, a new
+//! key and a decree.
 //!
 //! The rest of the network is one record, [`Outside`](outside::Outside), which never forgets. The
 //! [`network`](crate::network) model checks when that is so, and takes from this one that Raft and the gate hold.
@@ -15,6 +16,7 @@ mod bounds;
 pub mod checks;
 mod consensus;
 mod host;
+mod new_keys;
 mod notices;
 mod outside;
 mod replica;
@@ -86,6 +88,10 @@ pub enum Action {
     Approve(Member),
     /// The member's view of the roster changes, so that it would no longer approve.
     Regret(Member),
+    TakeNewKey,
+    /// The member gets an entry from the dormant seat.
+    Inherit(Member),
+    GiveWay,
 }
 
 impl Model for Bounds {
@@ -133,6 +139,7 @@ impl Model for Bounds {
                 actions.extend([Action::Approve(member), Action::Regret(member)]);
             }
         }
+        self.key_actions(actions);
         actions.extend(self.cold_starts.then_some(Action::RecordMove));
         actions.extend(self.named_lost.map(|_| Action::RecordDecree));
     }
@@ -165,6 +172,9 @@ impl Model for Bounds {
             Action::StoreDecree(member) => self.store_decree(&mut state, member)?,
             Action::Approve(member) => self.approve(&mut state, member)?,
             Action::Regret(member) => state.regret(member),
+            Action::TakeNewKey => self.take_new_key(&mut state)?,
+            Action::Inherit(member) => self.inherit(&mut state, member)?,
+            Action::GiveWay => self.give_way(&mut state)?,
         }
         (state != *before).then_some(state)
     }

@@ -33,7 +33,9 @@ impl Bounds {
         let replica = state.replica(committee, counter)?;
         require(replica.role != Role::Follower && !self.is_stopped(state, counter))?;
         let mut gated = self.answers(state, committee, counter);
+        let has_reached_legacy = self.has_reached_legacy(state, replica);
         for (answer, member) in gated.iter_mut().zip(0..) {
+            *answer = answer.or(self.stand_in(state, member).filter(|_| has_reached_legacy));
             answer.take_if(|said| replica.believes(self, member, *said));
         }
         require(gated.iter().any(Option::is_some) && self.would_clear(state, committee, counter))?;
@@ -88,7 +90,7 @@ impl Bounds {
     }
 
     pub(crate) fn is_stopped(&self, state: &State, member: Member) -> bool {
-        state.node(member).is_fenced && self.has(Rule::Fence)
+        state.node(member).is_fenced && self.has(Rule::Fence) || state.dormant.has(member)
     }
 
     pub(crate) fn has_era_begun(&self, state: &State) -> bool {

@@ -57,6 +57,8 @@ pub enum Kind {
     Joint,
     Leave,
     CarveOut,
+    /// The leader aims at a member's new key.
+    Aim,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -167,7 +169,7 @@ impl Replica {
                 Kind::Rejoin(member, start) => config.rejoins[usize::from(member)] = start,
                 Kind::Joint => (config.outgoing, config.voters) = (config.voters, bounds.new_voters?),
                 Kind::Leave => config.outgoing = Members::NONE,
-                Kind::Write | Kind::LateWrite | Kind::CarveOut => {}
+                Kind::Write | Kind::LateWrite | Kind::CarveOut | Kind::Aim => {}
             }
         }
         Some(config)

@@ -71,6 +71,8 @@ pub struct State {
     /// The members that have signed an approval of the move, and those that would no longer sign one.
     pub approvers: Members,
     pub regretters: Members,
+    /// The member that has restarted under a new key, if any.
+    pub dormant: Members,
 }
 
 impl Node {
@@ -97,6 +99,7 @@ impl State {
             outside: Outside::default(),
             approvers: Members::NONE,
             regretters: Members::NONE,
+            dormant: Members::NONE,
         }
     }
 

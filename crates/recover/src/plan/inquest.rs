@@ -27,7 +27,7 @@ pub(super) struct Inquest {
 
 impl Inquest {
     /// Asks the nodes in `roster`, and those that are silent again at `urls`. Unless the roster is current, it also asks
-    /// the nodes that they list, and so on.
+    /// the nodes that they list, and so on. `leads` count as if a node had listed them.
     ///
     /// Seeds are sent to where a node has answered. So a URL that another node lists counts only if its own node
     /// lists it too, or if `roster` lacks that node, which then gets no seat and no seed.
@@ -35,6 +35,7 @@ impl Inquest {
         caller: &mut Caller<impl Network>,
         (roster, is_current): (&Roster, bool),
         urls: &[(String, String)],
+        leads: Vec<(PublicKey, String)>,
     ) -> Result<Self, Error> {
         let retired = roster.nodes.values().filter(|one| one.standing == Standing::Retired);
         let mut inquest = Self {
@@ -54,6 +55,8 @@ impl Inquest {
         let mut believed = BTreeSet::from_iter(asked.iter().chain(&given).map(place));
         given.retain(|node| tried.insert(place(node)));
         let mut untried = given.clone();
+        let leads = leads.iter().take(NEWS_PER_ROUND).map(|(key, url)| stranger(*key, url));
+        untried.extend(leads.filter(|node| tried.insert(place(node))));
         while !asked.is_empty() {
             let surveys = asked.iter().zip(caller.survey(&Vec::from_iter(&asked))?);
             let answered = Vec::from_iter(surveys.filter_map(|(node, survey)| Some((node, survey?))));

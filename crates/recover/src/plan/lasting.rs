@@ -57,6 +57,15 @@ impl Sightings {
         }
     }
 
+    /// The keys that these records bring in, with their URLs. Nothing proves them.
+    pub fn heirs(&self) -> Vec<(PublicKey, String)> {
+        let heir = |(entry, _): &(Entry, BTreeSet<Source>)| match Lasting::of(entry)?.record {
+            Record::NodeKey { new, url, .. } => Some((new, url)),
+            _ => None,
+        };
+        self.lacking.values().filter_map(heir).collect()
+    }
+
     /// The keys that a record brings in and whose own nodes show that, each with the key before it and its signer.
     pub fn aware_heirs(&self) -> BTreeMap<PublicKey, (PublicKey, Author)> {
         let heir = |(entry, sources): &(Entry, BTreeSet<Source>)| match Lasting::of(entry)? {

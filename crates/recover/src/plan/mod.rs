@@ -124,8 +124,13 @@ pub fn plan(
     let lists_all = live
         .as_ref()
         .is_some_and(|live| live.resumed == 0 || !rule("recover.recovered_rosters_may_lack_nodes"));
-    let mut inquest =
-        Inquest::hold(&mut caller, (&live.as_ref().unwrap_or(&saved).fold, lists_all), &options.urls)?;
+    let (mut sightings, mut unrepeated) = (Sightings::new(&saved_entries, directory.network()), Vec::new());
+    // Every node that the roster's backup lists may have gone, or may answer only under a later key.
+    if live.is_none() && rule("recover.plans_seek_the_heirs_that_backups_show") {
+        backups.show_lasting(&mut sightings)?;
+    }
+    let listed = (&live.as_ref().unwrap_or(&saved).fold, lists_all);
+    let mut inquest = Inquest::hold(&mut caller, listed, &options.urls, sightings.heirs())?;
     let lost = options.lost.iter().filter(|text| !options.silent_urls.contains(text));
     let mut lost =
         BTreeSet::from_iter(lost.map(|text| inquest.find(text)).collect::<Result<Vec<_>, _>>()?.concat());
@@ -160,7 +165,6 @@ pub fn plan(
     let committees = decree::committees(&directory, &harmed, &pins, &sites);
     let mut decree = Decree { era, lost: Vec::new(), courier: options.courier.public(), committees };
     let is_roster_lost = decree.replaces(&Prefix::whole(directory.network()));
-    let (mut sightings, mut unrepeated) = (Sightings::new(&saved_entries, directory.network()), Vec::new());
     let (roster, rotations) = if is_roster_lost {
         let own = options.stewards.into_iter().map(|told| Account { creation: None, told });
         let accounts = Vec::from_iter(backups.accounts().chain(own));

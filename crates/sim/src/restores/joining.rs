@@ -11,7 +11,7 @@ use keelway_protocol::{self as protocol, Draft, Read};
 
 impl Run {
     pub(super) fn may_be_unlisted(&self) -> Nodes {
-        self.world.plan.latecomers.iter().chain(&self.rotated).copied().collect()
+        self.world.plan.latecomers.iter().chain(self.rotated.keys()).copied().collect()
     }
 
     fn lists(&self, entries: &[Entry], node: usize) -> bool {
@@ -31,11 +31,11 @@ impl Run {
             self.added.insert(node);
             say!(self.world, Story, "-- n{node} is added to the roster");
             let fold = self.fold(entries);
-            if self.rotated.contains(&node) && fold.version() < self.world.plan.tuning.version {
+            if self.rotated.contains_key(&node) && fold.version() < self.world.plan.tuning.version {
                 let raise = self.world.post_raise(user);
                 self.world.await_outcome(raise)?;
             }
-            if self.rotated.contains(&node) {
+            if self.rotated.contains_key(&node) {
                 let grant = Change::Grant { role: Role::Writer, keys: vec![self.world.key_of(node)] };
                 let grant = Draft::new(roster, &self.world.operator_keys[node], Action::change(grant));
                 let sent = self.world.send(user, grant, ms(5_000));

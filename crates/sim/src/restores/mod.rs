@@ -30,7 +30,7 @@ use owners::Owner;
 use recovery::Stewards;
 use revivals::Revivals;
 use seats::Seats;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 type Verdict = Result<(), Failure>;
@@ -63,8 +63,8 @@ struct Run {
     restored: Nodes,
     /// The latecomers that their operators have added to the roster, or tried to.
     added: Nodes,
-    /// The nodes that have had another key.
-    rotated: Nodes,
+    /// The nodes that have had other keys, and how many.
+    rotated: BTreeMap<usize, usize>,
     outage: Outage,
     revivals: Revivals,
     /// Whether an operator forgets a node.
@@ -146,7 +146,7 @@ impl Run {
             renewed: Nodes::new(),
             restored: Nodes::new(),
             added: Nodes::new(),
-            rotated: Nodes::new(),
+            rotated: BTreeMap::new(),
             gone: Nodes::new(),
             disasters: 0,
             revivals: Revivals::default(),

@@ -304,7 +304,9 @@ impl Run {
     }
 
     fn awaits_vouches(&self) -> bool {
-        self.outage.lacks_a_disk || self.misses_a_former_key() || self.roster_lists_old_disks()
+        self.outage.lacks_a_disk
+            || self.world.lacks_a_former_key_before_the_raise()
+            || self.roster_lists_old_disks()
     }
 
     /// Whether `status` asks for a vouch, and names only nodes that have had other disks. A roster that is recovered
@@ -328,6 +330,7 @@ impl Run {
         let mut wanted =
             if self.dice.chance(0.7) { self.present().into_iter().collect() } else { Nodes::new() };
         let (mut tries, mut answered, mut at) = (1, BTreeSet::new(), Vec::new());
+        let mut heir = None;
         loop {
             for node in self.dice.shuffled(wanted) {
                 files.extend(self.world.is_running(node).then(|| self.take_file(node)).transpose()?);
@@ -336,6 +339,7 @@ impl Run {
                 backups: files.iter().map(|file| file.kwb.clone()).collect(),
                 lost: lost.clone(),
                 at: at.clone(),
+                heir,
                 replace: replace.clone(),
                 ..self.stewards.recall(&answered)
             };
@@ -361,6 +365,12 @@ impl Run {
                 // A child whose birth no node has on record goes with its parent.
                 Err(Error::NoSuchCommittee(child)) if replace.iter().any(|other| other.is_above(&child)) => {
                     replace.retain(|prefix| *prefix != child);
+                    Nodes::new()
+                }
+                // No listed node is left, and the plan asks for another.
+                Err(Error::NoMembers) if heir.is_none() && self.stewards.hazard == 0.0 => {
+                    mark("sim.unlisted_node_is_seated");
+                    heir = self.present().into_iter().find(|node| self.world.is_running(*node)).or(Some(0));
                     Nodes::new()
                 }
                 Err(error @ (Error::Backup { .. } | Error::Conflict { .. } | Error::Decrees(_))) => {

@@ -1,49 +1,57 @@
 //! Nodes that replace their keys. A recovered roster, or a node's own old disk, may know nothing of it.
 
 use super::disasters::Fate;
-use super::{NODES, Run, Verdict};
+use super::{NODES, Nodes, Run, Verdict};
 use crate::dice::ms;
 use keelway_format::{Directory, Entry};
 use keelway_marks::mark;
 use keelway_roster::{Record, Roster};
 
 impl Run {
-    /// As the command, it begins only in a network that is whole, and the node restarts once it has read the record.
-    pub(super) fn rotate(&mut self, node: usize) -> Verdict {
-        let is_ready = |node| {
-            self.seats.has_taken_back(&self.world, node)
-                && self
-                    .world
-                    .status(node)
-                    .is_some_and(|it| it.ready && it.listed && it.network_version == it.version)
-        };
-        if !(self.outage.lost().is_empty() && (0..NODES).all(is_ready))
-            || self.world.hosts[node].next_key.is_some()
-        {
+    /// Tries the command on `first` and then on others, until it agrees. The node restarts once some node has read the
+    /// record.
+    pub(super) fn rotate(&mut self, first: usize) -> Verdict {
+        let Some(node) = (first..NODES).chain(0..first).find(|node| self.may_rotate(*node)) else {
+            mark("sim.rotation_is_refused");
             return Ok(());
+        };
+        if !self.outage.lost().is_empty() || self.present().iter().any(|node| !self.world.is_running(*node)) {
+            mark("sim.rotation_begins_amid_faults");
         }
         let user = self.world.user(&[node], false);
         self.world.post_new_key(user, node);
-        self.wait(ms(1_000))
+        let pause = self.dice.scale(ms(10), ms(1_000));
+        self.wait(pause)
+    }
+
+    /// As the command, it demands that each of the node's committees could do without it and any one more member.
+    /// A node that is about to restart has left a notice, and does not count.
+    fn may_rotate(&self, node: usize) -> bool {
+        let is_ready = |node: &usize| {
+            !self.outage.away.contains(node)
+                && self.world.hosts[*node].next_key.is_none()
+                && self.seats.has_taken_back(&self.world, *node)
+        };
+        let has_spare = |set: &Nodes| {
+            let others = set.iter().filter(|other| **other != node).filter(|other| is_ready(other)).count();
+            !set.contains(&node) || 2 * others.saturating_sub(1) > set.len()
+        };
+        is_ready(&node)
+            && self.world.status(node).is_some_and(|it| it.listed)
+            && self.seats.living.values().flat_map(|one| &one.sets).all(has_spare)
     }
 
     pub(super) fn take_new_keys(&mut self) {
-        for node in self.present() {
-            if self.world.take_new_key(node) {
+        for node in 0..NODES {
+            if !self.outage.away.contains(&node) && self.world.take_new_key(node) {
                 mark("sim.node_takes_a_new_key");
-                self.rotated.insert(node);
+            }
+            // A node may also have taken its key by itself.
+            let keys = self.world.hosts[node].former_keys.len();
+            if keys > 0 && self.rotated.insert(node, keys) != Some(keys) {
                 self.outage.damaged.entry(node).or_insert(Fate::NewKey);
             }
         }
-    }
-
-    /// Whether a key that will never answer again still has a seat, or a place in some node's address book.
-    pub(super) fn misses_a_former_key(&self) -> bool {
-        let former = || self.world.hosts.iter().flat_map(|host| &host.former_keys).map(|key| key.public());
-        let mut books = self.present().into_iter().filter_map(|node| self.world.hosts[node].process.as_ref());
-        !self.rotated.is_empty()
-            && (self.world.is_changing_a_key()
-                || books.any(|book| former().any(|key| book.peers.contains(&key))))
     }
 
     pub(super) fn fold(&self, entries: &[Entry]) -> Roster {

@@ -114,7 +114,8 @@ impl Seats {
     }
 
     /// Whether the node runs, and has rejoined every committee that seats it or that it has a replica of.
-    /// A seat under its former key or disk is dead for as long as a charter names it.
+    /// A seat under its former key or disk is dead for as long as a charter names it. So a change of key begins only
+    /// where that and one more member can be spared.
     pub fn has_taken_back(&self, world: &World, node: usize) -> bool {
         let replicas = replicas_of(world, node);
         let has_replica = |prefix: &Prefix, known: &Committee| {

@@ -27,6 +27,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Anybody, &["Chain", "ChainAfter", "ChainPart"], &["ChainAfter", "ChainPart"]),
     (Anybody, &["Generations"], &["Chain", "ChainAfter"]),
     (Anybody, &["RollCall", "RosterHead", "Keep"], &["Present", "Chain", "RosterHead", "ChainAfter", "Kept"]),
+    (Anybody, &["WhatIsLeft"], &["Left", "Chain", "RosterHead"]),
     (Anybody, &["Mark", "Marked", "Receiving"], &["Marked"]),
     (Anybody, &["Sound", "Sounded"], &["Sounded"]),
     (Anybody, &["WhichTicket"], &["ThisTicket"]),
@@ -49,7 +50,7 @@ const SENDERS: &[(Sender, &[&str], &[&str])] = &[
     (Leader, &["Manifest", "Certified", "Confirmed", "Declined", "Survey", "Warm", "Unsteady"], &[]),
     (Chosen, &["Receipts", "Answer", "Lagging", "Ended", "Terms", "Fetched", "Listed", "Shares"], &[]),
     (Chosen, &["Page", "Pulse"], &["Unfollow"]),
-    (Chosen, &["Grown", "Present", "Kept", "ThisTicket", "VouchedFor"], &[]),
+    (Chosen, &["Grown", "Present", "Left", "Kept", "ThisTicket", "VouchedFor"], &[]),
     (Chosen, &["Relayed", "Resent"], &[]),
 ];
 

@@ -4,14 +4,20 @@ use crate::host::Host;
 use keelway_format::{Member, PublicKey};
 use keelway_marks::rule;
 use keelway_member::replica::Replica;
+use keelway_roster::Standing;
 use keelway_roster::placement::Plan;
 
 /// None if no member has an heir that can take its seat. One that stays silent is given up, as a member would be.
 pub(super) fn plan(replica: &Replica, witnesses: &[PublicKey], host: &Host) -> Option<Plan> {
     let (roster, reports, members) =
         (&host.control.folded.roster, &host.steering.reports, replica.aimed_at());
+    // A drained node keeps its seat until another can take it, and its former key can serve no longer.
+    let has_standing = |heir: &PublicKey| match roster.nodes[heir].standing {
+        Standing::Drained => rule("core.drained_heirs_take_their_seats"),
+        standing => standing.may_sit(),
+    };
     let can_sit = |heir: &PublicKey| {
-        roster.nodes[heir].standing.may_sit()
+        has_standing(heir)
             && members.iter().all(|member| member.node != *heir)
             && !reports.is_nearly_full(heir)
             && !reports.is_dead(heir, witnesses, replica.steady_since, host)

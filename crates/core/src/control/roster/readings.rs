@@ -8,6 +8,7 @@ use keelway_member::storage::Storage;
 use keelway_roster::Roster;
 use keelway_store::{Disk, StoreError};
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 /// Names the first read of the roster that begins after it was asked for.
 #[derive(Clone, Copy)]
@@ -57,9 +58,10 @@ impl Readings {
     }
 
     /// `copy`, brought up to the end of a log whose unapplied entries of the roster are `tail`.
-    pub fn as_of_log(&self, copy: &Roster, tail: &[Entry]) -> Roster {
+    pub fn as_of_log(&self, copy: &Arc<Roster>, tail: &[Entry]) -> Arc<Roster> {
         let mut roster = copy.clone();
-        self.unread.values().chain(tail).for_each(|entry| _ = roster.fold(entry));
+        let unfolded = self.unread.values().chain(tail).filter(|entry| entry.seq > copy.size);
+        unfolded.for_each(|entry| _ = Arc::make_mut(&mut roster).fold(entry));
         roster
     }
 

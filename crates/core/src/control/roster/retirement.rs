@@ -5,6 +5,7 @@
 
 use crate::host::Host;
 use keelway_format::PublicKey;
+use keelway_marks::rule;
 use keelway_roster::Standing;
 use std::collections::BTreeSet;
 
@@ -20,10 +21,13 @@ impl Host {
     }
 
     /// `peer` says that it shuts this node out. The read of the roster that follows gets its members' word too.
+    ///
+    /// The peer says so at each dial, and each read costs the roster's committee a batch. So only the first counts.
     pub(super) fn hear_of_retirement(&mut self, peer: PublicKey) {
         let folded = &mut self.control.folded;
-        folded.refusals.0.insert(peer);
-        folded.hear_of(folded.roster.size + 1);
+        if folded.refusals.0.insert(peer) || !rule("core.refusals_are_news_once") {
+            folded.hear_of(folded.roster.size + 1);
+        }
     }
 
     pub fn forget_refusal(&mut self, peer: PublicKey) {
@@ -32,6 +36,14 @@ impl Host {
 
     pub fn is_refused_by_any(&self) -> bool {
         !self.control.folded.refusals.0.is_empty()
+    }
+
+    /// Whether this node's key is shut out, and its copy of the roster does not show that the node itself is retired.
+    pub fn is_key_spent(&self) -> bool {
+        let roster = &self.control.folded.roster;
+        let listing = roster.nodes.get(&roster.node_of(self.out.me));
+        (self.shuts_out(&self.out.me) || self.is_refused_by_any())
+            && listing.is_none_or(|one| one.standing != Standing::Retired)
     }
 
     pub fn is_shut_out(&self) -> bool {

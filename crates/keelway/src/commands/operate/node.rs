@@ -141,7 +141,7 @@ impl Command {
                 let survey = survey::put_to_trial(client, &http, survey, is_theirs).await?;
                 let (network, signers) = (context.network()?, keys_at_hand(context, config)?);
                 let stop::Verdict { stalls, stopping } =
-                    stop::ask(&http, &survey, &keys, network, signers).await?;
+                    stop::ask(&http, &survey, (&keys, stop::Margin::Quorum), network, signers).await?;
                 let stopping = Vec::from_iter(stopping.iter().map(|node| survey.name(node)));
                 let verdict = if stalls.is_empty() { "ok to stop" } else { "not ok to stop" };
                 out.result(

@@ -6,12 +6,15 @@ use crate::{context::Context, exit::Exit, print, print::Out};
 use anyhow::{Result, ensure};
 use keelway_format::PublicKey;
 use keelway_node::Flags;
-use keelway_ops::{AdminPort, Card, roster, rotation::Rotation, stop, survey};
+use keelway_ops::rotation::{Finish, Rotation};
+use keelway_ops::{AdminPort, Card, roster, stop, survey};
 use keelway_roster::{Ignored, Roster, version};
 use serde_json::json;
 
 const NO_SPARE: &str = "not yet: each of the node's committees must keep a quorum without it and any one more member, \
-                        which takes five. In a network with fewer, add a new node and retire this one";
+                        which takes five. If they have fewer, drain the node first, so that its seats move to others";
+const NO_ROOM: &str =
+    "the node's disk is nearly full, so its committees could not take a new key in: make room first";
 
 pub async fn node(flags: Flags, context: &Context, out: &mut Out) -> Result<Exit> {
     let (card, config, http) = (flags.file().with_file_name(Card::FILE), flags.load()?, http(context));
@@ -24,13 +27,12 @@ pub async fn node(flags: Flags, context: &Context, out: &mut Out) -> Result<Exit
         listed.check_version(version::V0_6)?;
         let operator = listed.nodes.get(&old).ok_or(Ignored::NoSuchNode)?.info.operator;
         ensure!(operator == signer.key.public(), Ignored::OtherOperator(operator));
+        ensure!(!rotation.is_full, Exit::NotYet.because(NO_ROOM));
         let survey = survey::take(client, &http, &known_urls(context)).await?;
         let survey = survey::put_to_trial(client, &http, survey, |one| one.concerns(&[old])).await?;
-        let mut stalls = stop::stalls_after_another(&survey, old);
-        if stalls.is_empty() {
-            let keys = [keelway_format::SecretKey::clone(&signer.key)];
-            stalls = stop::ask(&http, &survey, &[old], client.network(), keys.into_iter()).await?.stalls;
-        }
+        let keys = [keelway_format::SecretKey::clone(&signer.key)].into_iter();
+        let stalls =
+            stop::ask(&http, &survey, (&[old], stop::Margin::Spare), client.network(), keys).await?.stalls;
         if !stalls.is_empty() {
             out.result(&json!({"stalled": stalls}), NO_SPARE)?;
             return status::list_stalls(out, &survey, &stalls, "would have").map(|()| Exit::NotYet);
@@ -40,7 +42,17 @@ pub async fn node(flags: Flags, context: &Context, out: &mut Out) -> Result<Exit
     print::note(
         "The node has a new key, and its committees are taking it in. If this is cut short, repeat it.",
     );
-    let new = rotation.finish().await?;
+    let new = match rotation.finish().await? {
+        Finish::Done(new) => new,
+        Finish::Stalled(committees) => {
+            let what = if committees == 0 {
+                "the node has yet to read its new listing".into()
+            } else {
+                format!("{committees} of the node's committees have yet to take the new key in")
+            };
+            return Err(Exit::NotYet.because(format_args!("{what}: see `keelway status`, and repeat this")));
+        }
+    };
     let [key, old] = [new, old].map(|key| if out.json { key.to_string() } else { key.printed().to_string() });
     out.fields(&json!({"key": key, "old": old, "url": config.listed_url(new)?})).map(|()| Exit::Done)
 }

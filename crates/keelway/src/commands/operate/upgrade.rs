@@ -73,7 +73,8 @@ impl Laggards {
         let key = super::node::keys_at_hand(context, None)?
             .find(|key| is_due && stop::may_sign(&survey, key.public()));
         let stop::Verdict { stalls, stopping } =
-            stop::ask_as(&http, &survey, &lagging, client.network(), key.as_ref()).await?;
+            stop::ask_as(&http, &survey, (&lagging, stop::Margin::Quorum), client.network(), key.as_ref())
+                .await?;
         let (stalls, stopping) =
             (stalls.len(), Vec::from_iter(stopping.iter().map(|node| survey.name(node))));
         ensure!(

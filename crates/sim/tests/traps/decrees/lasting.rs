@@ -210,6 +210,21 @@ fn a_plan_does_not_wait_for_the_former_key_of_a_node_that_answers() {
     });
 }
 
+#[test]
+fn a_plan_finds_the_nodes_that_answer_only_under_keys_which_the_rosters_backup_lacks() {
+    needs("recover.plans_seek_the_heirs_that_backups_show", "no node that answers can take a seat", || {
+        let mut stage = staged(two_committees(6), right())?;
+        let backups = stage.backups(&[D])?;
+        for node in [A, B, C] {
+            stage.rotate_key(node, D)?;
+            stage.run_for(ms(15_000))?;
+        }
+        stage.lose(&[D, E, F])?;
+        let plan = stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        expect(stage.heirs(&plan, right()).len() == 3, "they take the roster's seats")
+    });
+}
+
 /// A backup of a node that holds no namespace, and shows this entry of the roster.
 fn showing(stage: &Stage, node: usize, entry: Entry) -> Result<Kwb, Failure> {
     let source = Source {
