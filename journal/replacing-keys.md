@@ -21,12 +21,50 @@ To consensus this is a member that has crashed and a newcomer whose earlier catc
 The leader aims only after the restart, so that entry commits without the old seat. All that the old seat acknowledged is then on a majority of the others, before its tail is dropped.
 
 The price is that each committee lacks a member from the restart until its move ends. A committee of three that loses another in that second stops until it returns, since its joint charter needs both of the node's keys. A trial showed that in five runs of five. The command therefore demands that each could lose one more, which takes five members.
-The figures from here to the next heading are of an earlier attempt, `786e8e4e`. Storms replace keys, and 3 of the first 2,400 found what was not foreseen. A key that is listed and has not started counts as a silent outsider, so the roster's cold start waited for it. Of two keys one is always absent, so a power cut during the change needs a vouch either way. The manual says so, and the simulated operators now vouch there, as for a lost node.
+The figures from here to the next heading are of an earlier attempt, `786e8e4e`. Storms replace keys, and 3 of the first 2,400 found what was not foreseen. A key that is listed and has not started counts as a silent outsider, so the roster's cold start waited for it. Of two keys one is always absent, so in 0.6.0 a power cut during the change needed a vouch either way. [That is cured](#old-and-new-keys-are-one-node).
 With keys replaced far more often, one storm found a node that never stopped cleaning its journal. A dormant replica was never checkpointed, so its unapplied entries kept a segment that had to be erased. The first guess blamed the simulator, which had also started a key that the roster had passed over.
 
 One run, with a debug build on a host with a load of 75: a node with 59 seats in committees of three and 105 MB led a namespace that took 500 writes a second. The command took 7.3 s, and the node copied 0.5 MB. Every write was saved, and the longest gap between stamps was 171 ms.
 
 A URL that ends with the old key would strand its clients. The Rust client, and so Python and `join`, takes the key that the roster proves to be its heir. TypeScript reads no roster.
+
+## Old and new keys are one node
+
+In 0.6.0 a power cut during the change stopped the network until somebody vouched. A cold quorum is every member, and a dormant seat answers nothing. Before the restart, the listed key was a silent outsider.
+The simulator hid both, since it vouched for everybody while a key was changing. Without that, 22 of 2,500 storms had stalled.
+
+| Option | Why not |
+|---|---|
+| Delete dormant seats, and move the node's seats away and back | It copies all the data twice, and needs a node to move to. Five members on five nodes have none |
+| Rename the seat in place, with no learner | It alone would let a committee of three change a key. But a seat would sign and link under two keys, and a charter would change without a joint one, which no released client accepts. It was not built |
+| Start under the former key after a reboot | Some committees have by then dropped the former seat, and their joint charters need both keys |
+| Excuse the dormant seat from "every member" | The model loses a write in 7 steps: the seat and a member that returns from an image were its only holders |
+| Excuse it unless its log is ahead | A leader's last entry is often on its own disk alone. The model stalls in 6 steps |
+| **Ask its node what it has left, and take over what is lacking** | Chosen |
+
+A voter whose key the log's roster has replaced, and that says nothing, counts as a copy which holds whatever the others hold. So the others must still be a majority, and it is one of the minority that may be copies.
+Like any gated answer it needs a [clearance](cold-starts.md), for which the counter asks each later key of that node. An answer counts only from the seat's disk.
+
+| Rule | Without it, in the model | Script in `traps/new_keys.rs` |
+|---|---|---|
+| A dormant seat stands in | Nobody is elected, in 6 steps | `a_network_starts_after_a_power_cut_at_any_step_of_the_change` |
+| The counter's log reaches the seat's | A write is lost, in 7 | `a_cold_start_loses_no_write_that_only_the_dormant_seat_has_kept` |
+| The counter passes the seat's term | A term is led twice, in 6 | `a_cold_start_leads_no_term_that_the_dormant_seat_has_voted_in` |
+| It takes the entries that it lacks, as if their leader's append had come late | Nobody is elected, in 6 | `a_cold_start_takes_over_the_entries_that_only_the_dormant_seat_has` |
+| A leader aims at a new key only once it has heard from it | A write is lost, in 9 | `a_dormant_seat_keeps_its_log_until_the_others_hold_it` |
+
+The last was only a habit of the repair, which `ns move` did not share. It is why a seat that has given way may answer with nothing: the aim committed without it.
+The first attempt had the leader check its members' progress before it admitted the new key. A deposed leader would pass that check on old answers.
+With all five, the searches "power cut in a new key" (3,668 states) and "new key and restore" (60,747) find nothing. The model leaves the move itself to the search "new key".
+
+Outsiders are counted by node. A member's next key is none, and an outsider answers under any key that is still a peer.
+A former key with no seat is soon shut out, so a change that was cut short would leave a silent outsider, and the command cannot be repeated while the roster is down.
+Letting that key back in for a roll call would give a leaked key a say for ever. So such a node takes its waiting key by itself, once it is refused.
+
+The two messages wait for version 13. Until then a power cut beside a dormant seat needs a vouch, as it did. An ordinary write costs nothing more.
+Of 4,000 storms, 199 had a dormant seat, 49 cleared one, and one took over a tail. None vouched for a change of key at version 13, and none failed.
+
+A committee of three still cannot change a key in place. Its operator drains the node, which takes a fourth. Growing to five and shrinking again would take two more, and copy twice as much.
 
 ## An operator's key
 The stewards sign, since a thief has the old key. It takes three entries: a grant, a record that hands over the name, nodes and tickets, and a revocation whose grants stand. A record cannot change a policy, and a new kind of change would make the roster unreadable to older clients. Each prefix of the three is a sound state.

@@ -15,6 +15,8 @@ member that asked for what was not its own, and nothing said that every kind of 
 | `Copies`, `Objections` | Any node | Charters, which are public. An objection holds up only a copy that has not rejoined, and the log names its sender |
 | `Sound`, `Sounded` | Any node | A round trip, which counts only from a node that was sounded |
 | `Ticket` | Any node | It is kept only under an operator's signature. A bad one puts its sender in quarantine |
+| `WhatIsLeft` | Any node | Where the receiver's log of that committee ends. Entries go only to a voter in that log |
+| `Left` | A later key of a dormant seat's node, from that seat's disk | That clearance. Entries are checked as a leader's are |
 | `Describe` | Any node | The roster, which is public. At most 64 keys |
 | `Listed` | A node that was asked | Only the keys that it was asked about, and only unlisted ones |
 | `WhichTicket` | Any node | An app's ticket, which gives its holder no right |

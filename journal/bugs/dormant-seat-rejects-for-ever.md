@@ -8,6 +8,8 @@ A dormant seat performs none of Raft's effects, so it rejected the batch again a
 
 A dormant seat now checks only what is committed.
 
-Storm 950019215 then reached the same panic with a committed batch, on a node that was made to judge by a stale policy. So a dormant seat now rejects nothing, and waits at a batch that it finds wanting.
+Storm 950019215 then reached the same panic with a committed batch, on a node that was made to judge by a stale policy. So a dormant seat now rejects nothing.
 
-The tests are `a_dormant_seat_does_not_judge_a_faulty_leaders_last_batch` and `a_dormant_seat_rejects_no_committed_batch`, which is only that seed. The fix costs nothing.
+In 0.6.0 it then waited at that batch for ever, in silence, and never gave way to the new key. A model found that by reading. It now applies what comes before, logs the rejection once, and gives way.
+
+The tests are `a_dormant_seat_does_not_judge_a_faulty_leaders_last_batch`, `a_dormant_seat_that_finds_a_committed_batch_invalid_gives_way`, and `a_dormant_seat_rejects_no_committed_batch`, which is only that seed. The fix costs nothing.
