@@ -33,9 +33,12 @@ impl World {
             let is_lost = |key: &&PublicKey| {
                 self.node_with(**key).is_none_or(|one| one == node || self.hosts[one].is_damaged)
             };
+            // A move may yet seat a node whose disk has rot that nobody has come upon.
+            let rotten = self.hosts.iter().filter(|host| host.is_damaged && host.may_stop);
             let survives = |members: &Vec<PublicKey>| {
+                let to_come = rotten.clone().filter(|host| !members.contains(&host.key.public())).count();
                 !members.contains(&self.key_of(node))
-                    || 2 * members.iter().filter(is_lost).count() < members.len()
+                    || 2 * (members.iter().filter(is_lost).count() + to_come) < members.len()
             };
             if !self.hosts[node].has_new_disk && present.iter().all(survives) {
                 self.restore(node, &backups[node]);

@@ -50,7 +50,6 @@ fn a_dormant_seat_rejects_no_committed_batch() {
 }
 
 #[test]
-#[ignore = "open: a move seats a node with a rotten disk beside a restored one, so a majority is lost"]
 fn a_storm_takes_only_a_minoritys_data() {
     run(1_100_018_967, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
 }

@@ -218,3 +218,54 @@ fn a_committee_of_three_has_no_member_to_spare() {
     assert!(ran.stdout.contains("takes five"), "{ran:?}");
     assert_eq!(shell.ok("cd home/dev/node1; ls node.key*"), "node.key");
 }
+
+const ROTATE: &str = "keelway node rotate-key --config home/dev/node1/node.toml --key dev-operator";
+
+fn five_members() -> Shell {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 5 --members 5 --operators 1");
+    shell
+}
+
+#[test]
+fn a_change_of_key_does_not_count_a_node_that_may_stop_as_its_spare() {
+    let shell = five_members();
+    eventually(&shell, "keelway node ok-to-stop node2 --key dev-operator");
+    assert!(shell.exits(5, ROTATE).stdout.contains("node2"));
+    assert_eq!(shell.ok("cd home/dev/node1; ls node.key*"), "node.key");
+}
+
+#[test]
+fn a_node_restarts_after_its_program_has_been_replaced() {
+    let shell = Shell::offline();
+    shell.ok(
+        "cp $(command -v keelway) installed; ./installed dev --detach --nodes 5 --members 5 --operators 1",
+    );
+    shell.ok("echo 'exit 1' >next; chmod +x next; mv next installed");
+    eventually(&shell, ROTATE);
+    shell.ok("keelway status | grep '5 of 5 nodes answer'");
+}
+
+#[test]
+fn a_name_stands_for_the_present_key_in_a_move() {
+    let shell = five_members();
+    shell.ok("keelway ns create room");
+    eventually(&shell, ROTATE);
+    shell.ok("keelway ns consent room --to node1,node2,node3,node4,node5");
+}
+
+#[test]
+fn a_node_whose_change_of_key_was_cut_short_takes_its_next_key_by_itself() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 4 --members 3 --operators 1; keelway node drain node1 --key dev-operator");
+    let admin = text(&shell.nodes()[0]["admin"]);
+    eventually(&shell, &format!("curl -s {admin}/status | grep '\"replicas\":\\[\\]'"));
+    // The command lists the next key, and then fails to keep the former one.
+    shell.ok("ln -s nowhere home/dev/node1/node.key.old");
+    shell.fails(1, ROTATE, "cannot replace the key file");
+    shell.ok("rm home/dev/node1/node.key.old");
+    let next = keelway_node::keyfile::read(&shell.path("home/dev/node1/node.key.next")).unwrap().public();
+    eventually(&shell, &format!("curl -s {admin}/status | grep '\"node\":\"{next}\"'"));
+    shell.ok(&format!("{ROTATE}; keelway status | grep '4 of 4 nodes answer'"));
+    assert_eq!(shell.ok("cd home/dev/node1; ls node.key*"), "node.key");
+}

@@ -460,7 +460,10 @@ impl Replica {
     }
 
     fn take_batches(&mut self, import: &mut Import, host: &mut Host) -> Result<(), Stop> {
-        if host.is_full() && !import.remains.iter().all(super::held::needs_no_room) {
+        if host.is_full()
+            && !import.remains.iter().all(super::held::needs_no_room)
+            && !self.room.spares(0, host)
+        {
             return Err(Stop::NoRoom);
         }
         for (candidate, _) in &mut import.batches {
@@ -484,7 +487,9 @@ impl Replica {
                     Some(Stop::Invalid("its copy holds other entries than its head covers"))
                 }
                 // As from the log, a full voter takes all but data.
-                Check::Valid(effects) if host.is_full() => {
+                Check::Valid(effects)
+                    if host.is_full() && !self.room.spares(candidate.batch.data.len(), host) =>
+                {
                     let is_applied = self.apply_without_room(&candidate.batch, effects.growths, host);
                     (!is_applied).then_some(Stop::NoRoom)
                 }

@@ -7,6 +7,7 @@
 //! committee whose members are all full still answers reads, revocations and trims. Once it has been left
 //! behind, no trim reaches it through the log, so it asks the others what they have dropped, and drops what two have.
 //! It first fetches the signed changes that allow that, without which no recovery would take the rest of its copy.
+//! If the others then find no leader without it, it catches up from its reserve, as far as its share of that goes.
 
 use super::Replica;
 use crate::Event;
@@ -23,6 +24,8 @@ use std::time::Duration;
 
 /// Data that is still uncommitted after this long cannot be committed without this member.
 const NEEDED_AFTER: Duration = Duration::from_millis(250);
+/// A committee that has had no leader for this long cannot elect one without a member that it has left behind.
+const MISSED_AFTER: Duration = Duration::from_secs(5);
 /// A member takes only this share of its reserve in such data. That is more than is ever in flight.
 const NEEDED_SHARE: u64 = 16;
 /// A member that has not stored a committed batch after this long is no reason to take more data.
@@ -57,6 +60,8 @@ pub(super) struct Room {
     refused: Option<(Index, Duration)>,
     /// Whether the committee has committed entries that this member had no room for.
     is_left_behind: bool,
+    /// Whether it takes such entries all the same, since the committee has no leader without it.
+    is_missed: bool,
     /// The question about dropped entries that each member has, by its token.
     asked: BTreeMap<Member, (u64, Drops)>,
     /// The floors that it has dropped up to since it has been full.
@@ -75,13 +80,24 @@ fn has_data(entry: &Entry<Member>) -> bool {
 
 impl Room {
     /// Members with room that are only slow could else have a full one take data to its last byte.
-    fn affords(&mut self, entries: &[Entry<Member>], host: &Host) -> bool {
+    fn affords(&mut self, bytes: usize, host: &Host) -> bool {
         let affords = self.needed_bytes <= host.tuning.reserve_bytes / NEEDED_SHARE
             || !rule("core.needed_data_is_bounded");
         if affords {
-            self.needed_bytes += entries.iter().map(|entry| entry.data.len() as u64).sum::<u64>();
+            self.needed_bytes += bytes as u64;
         }
         affords
+    }
+
+    /// Whether a full member takes so much committed data. Many committees may miss it at once, so all of them together
+    /// leave it a quarter of its reserve.
+    pub fn spares(&mut self, bytes: usize, host: &Host) -> bool {
+        let reserve = host.tuning.reserve_bytes;
+        // What does not fit counts too, so that it does not elect a leader again only to stop at the same entry.
+        self.needed_bytes += if self.is_missed { bytes as u64 } else { 0 };
+        self.is_missed
+            && self.needed_bytes <= reserve / NEEDED_SHARE
+            && host.upkeep.free_bytes.is_some_and(|free| free >= reserve / 4)
     }
 }
 
@@ -136,6 +152,7 @@ impl Replica {
         let now = host.now.elapsed;
         if !host.is_full() {
             (self.room.refused, self.room.is_left_behind, self.room.needed_bytes) = (None, false, 0);
+            self.room.is_missed = false;
             self.room.highest.clear();
             self.room.dropped.clear();
             return true;
@@ -149,6 +166,9 @@ impl Replica {
         match *message {
             Message::PreVote(_) if self.room.is_left_behind => {
                 self.fall_behind(from, host);
+                self.room.is_missed = self.leaderless_since.is_some_and(|since| since + MISSED_AFTER <= now)
+                    && rule("core.missed_members_use_their_reserve");
+                self.room.is_left_behind = !self.room.spares(0, host);
                 true
             }
             // Silence makes the leader back off, where an answer would have it send the same entries again.
@@ -172,6 +192,11 @@ impl Replica {
                 else {
                     return true;
                 };
+                let bytes =
+                    entries[(index - prev_index - 1) as usize..].iter().map(|one| one.data.len()).sum();
+                if self.room.spares(bytes, host) {
+                    return true;
+                }
                 mark("core.too_full_to_follow");
                 self.room.refused.take_if(|(refused, _)| *refused != index);
                 let (_, since) = *self.room.refused.get_or_insert((index, now));
@@ -180,7 +205,7 @@ impl Replica {
                 }
                 let is_needed =
                     index > commit && since + NEEDED_AFTER <= now && rule("core.full_members_take_changes");
-                is_needed && self.room.affords(&entries[(index - prev_index - 1) as usize..], host)
+                is_needed && self.room.affords(bytes, host)
             }
             _ => true,
         }

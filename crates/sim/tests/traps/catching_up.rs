@@ -481,6 +481,28 @@ fn a_member_of_the_parent_is_not_told_the_namespaces_of_a_child_that_it_has_left
 }
 
 #[test]
+fn a_full_member_that_the_others_cannot_do_without_catches_up_from_its_reserve() {
+    for log_window_bytes in [0, plan().tuning.log_window_bytes] {
+        needs("core.missed_members_use_their_reserve", STUCK, || {
+            let mut plan = plan();
+            (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (8 * RESERVE, log_window_bytes);
+            let mut stage = Stage::with(plan)?;
+            let (user, app) = (stage.via(A), stage.app.clone());
+            leave_free(&mut stage, C, 3 * RESERVE);
+            stage.floor(user, &app)?;
+            stage.run_for(ms(6_000))?;
+            let last = bids(&mut stage, 3)?;
+            stage.run_for(ms(6_000))?;
+            expect(stage.replica(C, root()).is_some_and(|one| one.too_full), "C is left behind")?;
+            stage.kill(B);
+            stage.change(Change::Trim { floor: last })?;
+            expect(stage.floor(user, &app)? == last, "A and C take a trim and a read")?;
+            stage.end()
+        });
+    }
+}
+
+#[test]
 fn a_full_member_that_has_missed_no_data_catches_up() {
     needs("core.full_members_copy_changes", STUCK, || {
         let mut plan = plan();
@@ -507,7 +529,8 @@ fn a_full_member_that_has_missed_no_data_catches_up() {
 #[test]
 fn so_does_one_that_has_missed_a_deletion_or_a_trim_past_a_change() {
     for last in [Change::Delete, Change::Trim { floor: u64::MAX }] {
-        needs("core.full_members_pass_changes", STUCK, || {
+        const LEVEL: &str = "C is not left behind";
+        needs("core.full_members_pass_changes", LEVEL, || {
             let mut plan = plan();
             (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (8 * RESERVE, 0);
             let mut stage = Stage::with(plan)?;
@@ -524,6 +547,7 @@ fn so_does_one_that_has_missed_a_deletion_or_a_trim_past_a_change() {
             stage.run_for(ms(6_000))?;
             stage.start(C);
             stage.run_for(ms(2_000))?;
+            expect(stage.replica(C, root()).is_some_and(|one| !one.too_full), LEVEL)?;
             stage.kill(B);
             expect(stage.floor(user, &other)? == 1, "A and C take a read")?;
             stage.judge(&[app, other]).map(drop)
