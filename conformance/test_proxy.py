@@ -307,6 +307,16 @@ def test_a_worker_that_has_failed_gives_back_its_place(network: Network) -> None
             proxy("leave", worker)
 
 
+def test_so_does_one_that_has_ended_and_is_not_deleted(network: Network) -> None:
+    network.cli("ns", "create", "lot")
+    with running(network) as proxy:
+        for _ in range(33):
+            worker = proxy("join", body={"group": "g", "ns": "lot", "lease_ms": 3_600_000})["worker"]
+            turn = proxy("next_turn", worker, body={})
+            while turn["kind"] != "ended":
+                turn = proxy("next_turn", worker, body={"done": turn["turn"]})
+
+
 def test_a_worker_answers_its_claim_with_the_places_of_a_large_app(network: Network) -> None:
     network.cli("ns", "create", "lot")
     own = network.cli("ns", "show", "lot")[0]["ns"]

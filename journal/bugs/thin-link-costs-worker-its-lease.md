@@ -7,7 +7,7 @@ A model that tested the clients of 0.6.0 found it. At 800 kbit/s a lone `pipe --
 
 A reader began with two pages of 1 MiB on any link, so the verdict on a renewal waited behind them past the lease. Each new claim asked for them again.
 
-The first pages of a worker, or of any reader of an app, now have 32 entries. In Rust each page then sets the limit to what the link carries in a second, and one page of 256 KiB within a second ends it (`protocol/src/slow_start.rs`). A read that a floor has moved has no limit, since it must stay ahead of that floor. TypeScript already sized a namespace's later pages by the link.
+The first pages of a worker, or of any reader of an app, now have 32 entries. In Rust each page then sets the limit to what the link carries in a second, and one page of 256 KiB within a second ends it (`protocol/src/slow_start.rs`). A read that a floor has moved has no limit, since it must stay ahead of that floor. TypeScript already sized a namespace's later pages by the link, and asked for what comes in 4 s. Its worker still lost its lease in one run of ten, on a crowded host, where a pause can make the link seem thrice as fast. So a worker asks for 1.5 s.
 
 A second connection for the lease would hold for any size of entry, but would double each worker's connections.
 

@@ -70,6 +70,7 @@ impl Drafted {
         let expect_seq = if self.only_asks { Some(NO_ENTRY) } else { expect_seq };
         let ms = |span: Duration| u64::try_from(span.as_millis()).unwrap_or(u64::MAX);
         let called = Time(now.0.saturating_sub(ms(self.age(link.lived()))));
+        let lifetime = if id.is_none() { within_reach(lifetime) } else { lifetime };
         let deadline = called.plus_ms(ms(lifetime));
         let id = match id {
             Some(text) => WriteId::from_text(text, deadline),
@@ -103,4 +104,11 @@ impl Drafted {
     fn age(&self, lived: Duration) -> Duration {
         lived.saturating_sub(self.called_at)
     }
+}
+
+/// A committee's time trails the signer's, so it would find the longest lifetime that is allowed too long.
+fn within_reach(lifetime: Duration) -> Duration {
+    const SLACK: Duration = Duration::from_secs(5);
+    let longest = Duration::from_millis(keelway_format::limits::DEADLINE_AHEAD_MS);
+    if lifetime <= longest { lifetime.min(longest - SLACK) } else { lifetime }
 }

@@ -13,6 +13,8 @@ const BUDGET_BYTES = 64 << 20;
 const ASKED_BYTES = 16 << 20;
 /** On a slow link no more is asked for than arrives in this time, since receipts queue behind it. */
 const ASKED_MS = 4000;
+/** The same for a reader whose lease would not outlast that, were the link taken for thrice as fast as it is. */
+const LEASED_MS = 1500;
 const SMALLEST_PAGE_BYTES = 64 << 10;
 const FIRST_WINDOW = 2;
 const FIRST_PAGE_ENTRIES = 256;
@@ -30,13 +32,13 @@ export class Budget {
     return this.askedBytes + this.heldBytes < BUDGET_BYTES;
   }
 
-  get mayAsk(): boolean {
-    return this.hasRoom && this.askedBytes < Math.min(ASKED_BYTES, this.down.bytesIn(ASKED_MS));
+  /** `queueMs` is how long all that is asked for may take to come. */
+  mayAsk(queueMs: number): boolean {
+    return this.hasRoom && this.askedBytes < Math.min(ASKED_BYTES, this.down.bytesIn(queueMs));
   }
 
-  /** How large a page should be. */
-  get pageBytes(): number {
-    return Math.min(LIMITS.pageBytes, Math.max(SMALLEST_PAGE_BYTES, this.down.bytesIn(ASKED_MS / 2)));
+  pageBytes(queueMs: number): number {
+    return Math.min(LIMITS.pageBytes, Math.max(SMALLEST_PAGE_BYTES, this.down.bytesIn(queueMs / 2)));
   }
 }
 
@@ -55,12 +57,21 @@ export class Share {
 
   /** How many entries to ask for, until a page has shown how large a namespace's are. */
   get firstEntries(): number {
-    const mayBeThin = this.window < FIRST_WINDOW + SLOW_PAGES || this.budget.pageBytes < LIMITS.pageBytes;
+    const mayBeThin = this.window < FIRST_WINDOW + SLOW_PAGES || this.pageBytes < LIMITS.pageBytes;
     return this.startsSlowly && mayBeThin ? SLOW_PAGE_ENTRIES : FIRST_PAGE_ENTRIES;
   }
 
+  /** How large a page should be. */
+  get pageBytes(): number {
+    return this.budget.pageBytes(this.queueMs);
+  }
+
+  private get queueMs(): number {
+    return this.startsSlowly ? LEASED_MS : ASKED_MS;
+  }
+
   get mayAsk(): boolean {
-    return this.asks === 0 || (this.asks < this.window && this.budget.mayAsk);
+    return this.asks === 0 || (this.asks < this.window && this.budget.mayAsk(this.queueMs));
   }
 
   /** Whether to keep a live page. One that is dropped is read later. */

@@ -5,7 +5,7 @@ import { mayNeedSweep, OwedSweeps, sweepAfter } from "./app-marks.js";
 import { AppReader, type Rules } from "./app-reader.js";
 import { Looks } from "./app-starts.js";
 import { App } from "./app.js";
-import { settledBy } from "./clock.js";
+import { settledBy, withinReach } from "./clock.js";
 import { type ClosingState, watchClosing } from "./closing.js";
 import { batchAction, dataAction } from "./data.js";
 import { moveClose, setsClosing } from "./early-close.js";
@@ -837,7 +837,7 @@ export class Client {
       era,
       since: options.since,
       reading: options.reading,
-      lifetimeMs,
+      lifetimeMs: id === undefined ? withinReach(lifetimeMs) : lifetimeMs,
       calledAt: this.session.clock.moment(ns),
     };
   }

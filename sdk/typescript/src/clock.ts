@@ -167,3 +167,11 @@ export class Clock {
     return now;
   }
 }
+
+/** How far ahead the deadline of an automatic ID may be. */
+export const DEADLINE_AHEAD_MS = 300_000;
+const DEADLINE_SLACK_MS = 5000;
+
+/** A committee's time trails the signer's, so it would find the longest lifetime that is allowed too long. */
+export const withinReach = (lifetimeMs: number): number =>
+  lifetimeMs <= DEADLINE_AHEAD_MS ? Math.min(lifetimeMs, DEADLINE_AHEAD_MS - DEADLINE_SLACK_MS) : lifetimeMs;

@@ -621,7 +621,7 @@ export class Feed {
   /** A little under a full page, so that few answers fall short and leave a sliver to fetch. */
   private get pageEntries(): number {
     if (this.entryBytes === undefined) return this.owner.share.firstEntries;
-    return Math.min(PAGE_ENTRIES, Math.ceil((0.875 * this.owner.share.budget.pageBytes) / this.entryBytes));
+    return Math.min(PAGE_ENTRIES, Math.ceil((0.875 * this.owner.share.pageBytes) / this.entryBytes));
   }
 
   private reserve(entries: number): () => void {

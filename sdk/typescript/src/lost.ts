@@ -2,7 +2,7 @@
 
 import { History, LESSER } from "./app-history.js";
 import type { Client } from "./client.js";
-import { settledBy } from "./clock.js";
+import { DEADLINE_AHEAD_MS, settledBy } from "./clock.js";
 import { bytes, decode, encode, hash, type Hash, list, struct, u32, type Value } from "./format/codec.js";
 import { decreeIn, RECORD as DECREE_RECORD, same } from "./format/decree.js";
 import type { Directory } from "./format/directory.js";
@@ -18,8 +18,6 @@ import { lineageOf, type Policy } from "./policy.js";
 const AFTER_LOSSES = 253_402_300_798_000;
 /** The first byte of a roster entry that holds some. */
 const RECORD = 7;
-/** How far an automatic ID's deadline may be after its entry's time stamp. */
-const DEADLINE_AHEAD_MS = 300_000;
 
 const Sealed = struct({ label: hash, check: hash, text: bytes });
 type Sealed = Value<typeof Sealed>;

@@ -19,11 +19,20 @@ export interface Policy {
 }
 
 /** Each page has its own time-out. Nodes that keep lying get one in all, from the first lie. */
-export async function fetchPolicy(
+export const fetchPolicy = (
   queries: Queries,
   ns: string,
   access: Access,
   timeoutMs: number,
+): Promise<Policy> =>
+  queries.policyTurns.run(timeoutMs, (heard) => fetchPages(queries, ns, access, timeoutMs, heard));
+
+async function fetchPages(
+  queries: Queries,
+  ns: string,
+  access: Access,
+  timeoutMs: number,
+  heard: (bytes: number) => void,
 ): Promise<Policy> {
   let giveUpAt = Infinity;
   while (performance.now() < giveUpAt) {
@@ -35,6 +44,7 @@ export async function fetchPolicy(
       if (size === 0) return { entries: [], era, size, head };
       entries = entries.concat(policyEntries(page));
       bytes = page.entries.reduce((sum, { write }) => sum + write.length, bytes);
+      heard(bytes);
       if (page.more && page.entries.length > 0) continue;
       if (provesPolicy(entries, page.head.item)) return { entries, era, size, head };
       break;

@@ -16,6 +16,7 @@ import { signToken } from "./key.js";
 import type { Link } from "./link.js";
 import { type Doubt, ReadError } from "./outcome.js";
 import { backoffMs, BULK_BYTES } from "./pace.js";
+import { PolicyTurns } from "./policy-turns.js";
 import { type Height, heightOf, isBelow, NOTHING, type View } from "./view.js";
 import type { Owed } from "./watch.js";
 
@@ -129,6 +130,7 @@ interface OpenQuery {
 export class Queries {
   /** The tags of the follows that also run at the node that the client has moved on from. */
   readonly leftFollows = new Set<number>();
+  readonly policyTurns = new PolicyTurns();
   private readonly open = new Map<number, OpenQuery>();
   private readonly follows = new Map<string, Set<OpenQuery>>();
   /** The follows that this node is being asked for, and those that wait their turn. */
@@ -247,8 +249,12 @@ export class Queries {
     this.audited = undefined;
     this.granting.clear();
     this.waiting.clear();
+    // A cursor goes at once, so it serves only a follow that does. Those of all would overfill the node's buffer.
+    let follows = 0;
     for (const open of this.open.values()) {
-      if (open.isGranted && this.follows.get(open.question.ns)?.size === 1) open.question.lost?.();
+      const goesAtOnce = open.question.query.kind === "follow" && follows++ < FOLLOWS_ASKED;
+      if (goesAtOnce && open.isGranted && this.follows.get(open.question.ns)?.size === 1)
+        open.question.lost?.();
       clearTimeout(open.timer);
       [open.sentAt, open.declinedAt, open.floor, open.isGranted] = [undefined, undefined, undefined, false];
     }

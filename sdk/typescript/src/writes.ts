@@ -17,7 +17,7 @@ import { eraOf } from "./format/decree.js";
 import { checkCovers, receiptLeaf } from "./format/directory.js";
 import { settingsOf } from "./format/settings.js";
 import { climb, ProofError } from "./format/tree.js";
-import { type Decline, type Order, type ReplyOf, Write, type WriteId } from "./format/types.js";
+import { type Decline, LIMITS, type Order, type ReplyOf, Write, type WriteId } from "./format/types.js";
 import {
   flaw,
   FREE,
@@ -485,7 +485,8 @@ export class Writes {
         reject,
         isData: action.kind === "data",
         entries: batchIn(action)?.count ?? 1,
-        weight: bytes + OVERHEAD_BYTES,
+        // One that is too large is refused as it is signed, and must not be turned away for room before that.
+        weight: Math.min(bytes, LIMITS.writeBytes) + OVERHEAD_BYTES,
         giveUpAt: performance.now() + timeoutMs,
         tag: 0,
         id: undefined,

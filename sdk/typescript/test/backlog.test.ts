@@ -160,3 +160,37 @@ test("a reader of a large app starts its reads in turns, so that no call waits b
   reader.close();
   assert.ok(askedBefore < lots.size, `${askedBefore} reads went first`);
 });
+
+test("a write that is larger than all the client's room is told that it is too large", async (t) => {
+  const bus = await client(t);
+  const written = await bus.write(await bus.create(t.name), new Uint8Array(300 << 20), { timeoutMs: 80_000 });
+  assert.equal(written.outcome === "refused" && written.reason, "too_large");
+});
+
+test("after a lost node, only the follows that are asked for at once name their cursors", async (t) => {
+  const names = numbers(3000).map((number) => `followed ${number}`);
+  const args = ["--home", home, "ns", "create", "-", "--timeout", "60s"];
+  execFileSync(process.env.KEELWAY_BIN ?? "keelway", args, { input: names.join("\n"), stdio: "pipe" });
+  const named = new Set<string>();
+  const first = await Wire.to(t, dev.urls[0]!);
+  const second = await gateway(t, {
+    request: (request) => {
+      if (request.kind === "query" && request.query.kind === "fill" && request.query.limit === 0)
+        named.add(request.ns);
+      return [request];
+    },
+  });
+  const bus = await client(t, { urls: [first.url, second], discover: false });
+  const reader = await bus.read(names, { follow: true, from: "next" });
+  first.isDown = true;
+  first.cut();
+  saved(await (await client(t)).write(names.at(-1)!, "bid"));
+  for await (const { text } of reader) if (text === "bid") break;
+  assert.ok(named.size > 0 && named.size <= 2048, `${named.size} named theirs`);
+});
+
+test("the longest lifetime leaves room for a committee whose time trails", async (t) => {
+  const bus = await client(t);
+  const { id } = await bus.write(await bus.create(t.name), "bid", { lifetimeMs: 300_000 });
+  assert.ok(parseInt(id!.slice("auto-".length, "auto-".length + 16), 16) <= Date.now() + 296_000, id);
+});

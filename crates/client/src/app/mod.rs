@@ -18,6 +18,7 @@ mod rights;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod withdrawals;
 
 pub use handover::Handover;
@@ -37,10 +38,8 @@ use keelway_protocol::{Access, Draft, Outcome, Read, ReadError, Start, Written};
 use rights::Rights;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use tokio::sync::{Mutex, Semaphore};
-
-/// One policy may be tens of megabytes.
-const POLICIES_IN_FLIGHT: usize = 64;
+use tokio::sync::Mutex;
+use turns::{POLICIES_IN_FLIGHT, Turns};
 
 /// The first step that failed, and its namespace. It is safe to repeat the whole call.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -123,7 +122,7 @@ pub struct App {
     trimmed: Shared<Seq>,
     /// With the hash of the policy entries that they come from.
     rights: Shared<(Hash, Arc<Rights>)>,
-    policies: Semaphore,
+    policies: Turns,
     /// The catalog's last setting of an app before this handle marked it.
     marked_after: Mutex<Option<Seq>>,
 }
@@ -131,8 +130,7 @@ pub struct App {
 impl Client {
     /// The app whose catalog is `catalog`. [`Client::create`] makes a catalog, as it does any namespace.
     pub fn app(&self, catalog: NsId, key: &SecretKey) -> App {
-        let (client, key, policies) =
-            (self.clone(), Arc::new(key.clone()), Semaphore::new(POLICIES_IN_FLIGHT));
+        let (client, key, policies) = (self.clone(), Arc::new(key.clone()), Turns::new());
         let (trimmed, rights, marked_after) = (Shared::new(), Shared::new(), Mutex::new(None));
         App { client, catalog, key, trimmed, rights, policies, marked_after }
     }
@@ -262,8 +260,10 @@ impl App {
 
     async fn history(&self, ns: NsId) -> Result<(History, Certified<Head>), AppError> {
         let page = self.client.policy(ns, Access::Key(self.key.clone())).await;
-        page.and_then(|page| Ok((History::new(page.entries).ok_or(ReadError::NotFound)?, page.head)))
-            .map_err(|error| AppError::Read(ns, error))
+        let read =
+            page.and_then(|page| Ok((History::new(page.entries).ok_or(ReadError::NotFound)?, page.head)));
+        self.policies.measure(read.as_ref().map_or(0, |(history, _)| history.policy.weight()));
+        read.map_err(|error| AppError::Read(ns, error))
     }
 
     /// That of any namespace which this key has just created.

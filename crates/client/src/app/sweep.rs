@@ -356,7 +356,7 @@ impl<'a> Sweep<'a> {
         if ns == app.catalog {
             return nothing(Swept::Settled);
         }
-        let mut turn = app.policies.acquire().await.ok();
+        let mut turn = app.policies.take().await;
         let (lot, head) = match app.history(ns).await {
             Err(AppError::Read(_, ReadError::NotFound)) => return nothing(Swept::Skipped(Skip::Absent)),
             Err(AppError::Read(_, ReadError::NotReader))

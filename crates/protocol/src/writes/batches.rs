@@ -166,7 +166,9 @@ fn singles(open: &Open) -> Vec<Open> {
 
 impl Open {
     pub(super) fn drafted(callers: Callers, writer: Option<Id>, drafted: Drafted) -> Self {
-        let bytes = borsh::object_length(&drafted.draft.action).unwrap_or_default() + OVERHEAD_BYTES;
+        // One that is too large is refused as it is signed, and must not be turned away for room before that.
+        let length = borsh::object_length(&drafted.draft.action).unwrap_or_default();
+        let bytes = length.min(keelway_format::limits::WRITE_BYTES) + OVERHEAD_BYTES;
         Self { callers, writer, bytes, draft: Some(Box::new(drafted)), signed: None }
     }
 }

@@ -428,3 +428,27 @@ fn an_ordered_writers_writes_that_are_submitted_again_stay_in_order_through_an_o
     world.run();
     assert!(ids.into_iter().map(|id| world.written(id).outcome).eq((2..302).map(Outcome::Saved)));
 }
+
+#[test]
+fn a_write_that_is_larger_than_all_the_room_is_told_that_it_is_too_large() {
+    let mut world = World::tuned(&["good"], Tuning { open_write_bytes: 4 << 20, ..Tuning::default() });
+    let huge = Draft::data(world.ns, &key(1), vec![0; 8 << 20]);
+    assert_eq!(world.outcome(huge), Outcome::Refused(Refusal::TooLarge));
+}
+
+#[test]
+fn the_longest_lifetime_leaves_room_for_a_committee_whose_time_trails() {
+    let deadline = |lifetime_s| {
+        let mut world = World::new(&["good"]);
+        let draft =
+            Draft::data(world.ns, &key(1), "bid").lifetime(std::time::Duration::from_secs(lifetime_s));
+        world.outcome(draft);
+        let sent = world.requests.iter().rev().find_map(|request| match request {
+            Request::Write { write, .. } => Some(write.body.id.deadline().0),
+            _ => None,
+        });
+        sent.unwrap()
+    };
+    let usual = deadline(30);
+    assert_eq!((deadline(300) - usual) / 1000, 265);
+}

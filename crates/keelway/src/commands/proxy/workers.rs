@@ -38,7 +38,8 @@ struct Seat {
     in_hand: Option<keelway_client::Turn>,
     turns: u64,
     called_at: Instant,
-    _place: tokio::sync::OwnedSemaphorePermit,
+    /// It is given back once the worker has ended, which may then be called for its lease.
+    place: Option<tokio::sync::OwnedSemaphorePermit>,
 }
 
 /// A call counts when it ends, also if its caller has given it up.
@@ -81,7 +82,7 @@ async fn keep(proxy: Arc<Proxy>, id: String, slot: Arc<Slot>, lease: Duration) {
             None => break seat.take(),
         }
     };
-    if let Some(Seat { worker, in_hand, _place, .. }) = seat {
+    if let Some(Seat { worker, in_hand, place: _place, .. }) = seat {
         match in_hand {
             // The call that said `done` may have ended before it asked for the next turn.
             None => drop(worker.finish().await),
@@ -160,7 +161,7 @@ pub async fn join(call: Call, Body(joining): Body<Joining>) -> Answer<Json<Joine
     };
     let joined = call.proxy.stop.run_until_cancelled(call.client.join(group)).await;
     let worker = joined.ok_or_else(|| Exit::Unknown.because("the proxy is stopping"))??;
-    let seat = Seat { worker, in_hand: None, turns: 0, called_at: Instant::now(), _place: place };
+    let seat = Seat { worker, in_hand: None, turns: 0, called_at: Instant::now(), place: Some(place) };
     let id = hex::encode(rand::random::<[u8; 8]>());
     let (must_leave, has_left) = Default::default();
     let slot = Arc::new(Slot { seat: Some(seat).into(), must_leave, has_left });
@@ -273,6 +274,7 @@ pub async fn next_turn(
             if let Some(Ok(next)) = proxy.stop.run_until_cancelled(next).await {
                 (seat.in_hand, seat.turns, kind) =
                     (next.transpose().inspect_err(|_| slot.must_leave.cancel())?, seat.turns + 1, "ended");
+                seat.place.take_if(|_| seat.in_hand.is_none());
             }
         }
         proxy.json(&Turn {
