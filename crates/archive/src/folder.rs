@@ -17,13 +17,13 @@ pub(crate) fn doubt_of_volume(place: &Path) -> io::Result<Option<String>> {
     let (base, missing) = base_of(place);
     // A folder that may not be listed is the parent of other users' folders.
     let is_empty = fs::read_dir(base).is_ok_and(|mut names| names.next().is_none());
-    Ok(match (is_empty, is_mounted(base)?) {
-        (true, false) => Some(format!("{} is empty, and nothing is mounted on it", base.display())),
-        (_, is_mounted) if missing > 1 && (!is_mounted || base.parent().is_none()) => {
-            place.parent().map(|parent| format!("there is no folder {}", parent.display()))
-        }
-        _ => None,
-    })
+    if is_empty && !is_mounted(base)? {
+        return Ok(Some(format!("{} is empty, and nothing is mounted on it", base.display())));
+    }
+    Ok(place
+        .parent()
+        .filter(|_| missing > 1)
+        .map(|parent| format!("there is no folder {}", parent.display())))
 }
 
 /// Only `statx` shows a bind mount from the same device, and only from Linux 5.8 on.
@@ -59,5 +59,12 @@ mod tests {
     fn a_mount_is_told_from_a_folder() {
         let mounts = ["/proc", "/proc/self"].map(|folder| is_mounted(Path::new(folder)).unwrap());
         assert_eq!(mounts, [true, false]);
+    }
+
+    #[test]
+    fn a_missing_parent_is_doubted_below_a_mount_too() {
+        let doubts =
+            ["/proc/vault", "/proc/media/vault"].map(|place| doubt_of_volume(Path::new(place)).unwrap());
+        assert_eq!(doubts, [None, Some("there is no folder /proc/media".into())]);
     }
 }
