@@ -254,7 +254,6 @@ def test_a_lost_closing_time_stands_although_only_a_lost_bid_had_kept_the_lot_op
     assert fate(client.write(ns, b"bid")) == 6
 
 
-@pytest.mark.xfail(strict=True, reason="open: lost-closing-time-is-not-saved-again")
 def test_a_lost_closing_time_stands_although_it_expected_a_number(
     network: Network, any_client: Connect
 ) -> None:
@@ -266,6 +265,9 @@ def test_a_lost_closing_time_stands_although_it_expected_a_number(
     recover_past_a_bad_byte(network, client, client.create("marker"))
     time.sleep(max(0, closing / 1000 + 1 - time.time()))
     assert client.call("resume", ns, open=True).get("outcome") == "saved"
+    assert client.write(ns, b"bid")["outcome"] == "saved"
+    network.cli("export", ns, "--out", str(network.home / "lot.export"))
+    network.cli("verify", str(network.home / "lot.export"))
 
 
 def test_a_lost_extension_stands_although_the_earlier_time_has_passed(

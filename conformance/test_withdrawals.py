@@ -5,8 +5,10 @@ from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import keelway
+
 from gateways import Liar
-from rig import ALICE, BOB, OWNER, Connect, Network, crowd, fate
+from rig import ALICE, BOB, OWNER, Connect, Key, Network, crowd, fate
 from test_app_rights import House
 
 DECLINED, WITHDRAWN = b"\3", b"\1\x16"
@@ -136,6 +138,42 @@ def test_a_lost_leave_of_a_catalog_is_not_repeated_for_its_app(network: Network,
     assert fate(client.write(house.catalog, b"bid", ALICE)) == NOT_WRITER
     assert house("sync") == {}
     assert client.write(lot, b"bid", ALICE)["outcome"] == "saved"
+
+
+def key_of(number: int) -> Key:
+    seed = bytes([0x70 + number]) * 32
+    key = keelway.Key.from_seed(seed)
+    return Key(seed.hex(), key.public, key.printed)
+
+
+def test_a_lost_revocation_in_a_catalog_counts_for_its_app_only_as_it_did(
+    network: Network, connect: Connect
+) -> None:
+    client = connect()
+    house = House(client)
+    host, inviter, admin, guest, banned, officer, cheat = map(key_of, range(1, 8))
+    lot = house.lot("lot", open=True)
+    assert house("grant", keys=[inviter.public], roles=["inviter"]) == {}
+    assert house("grant", keys=[officer.public], roles=["admin"]) == {}
+    client.call("grant", house.catalog, keys=[host.public, inviter.public], roles=["inviter"])
+    client.call("grant", house.catalog, keys=[admin.public], roles=["admin"])
+    revocations = [(host, guest), (inviter, banned), (admin, officer), (host, cheat), (OWNER, cheat)]
+    for signer, key in (host, guest), (inviter, banned), (host, cheat):
+        assert client.call("grant", house.catalog, signer, keys=[key.public])["outcome"] == "saved"
+    early = network.back_up(house.catalog)
+    for signer, key in revocations:
+        client.call("revoke", house.catalog, signer, keys=[key.public])
+    late = network.back_up(house.catalog)
+    network.recover(early)
+    for name in "plan", "plan.seed":
+        early.with_name(name).unlink()
+    client.call("resume", house.catalog, open=True)
+    network.recover(network.back_up(house.catalog), late)
+    for ns in house.catalog, lot:
+        client.call("resume", ns, open=True)
+    assert house("sync") == {}
+    fates = [house.bids(key, house.catalog, lot) for key in (guest, officer, banned, cheat)]
+    assert fates == [["revoked", "saved"]] * 2 + [["revoked", "revoked"]] * 2
 
 
 def test_a_resumption_repeats_a_lost_withdrawal_once(network: Network, connect: Connect) -> None:

@@ -20,7 +20,7 @@ The same record solves two other problems. If a lost change replaced the recover
 
 A signed change can only be saved whole, so the one that names a recovery key may also make the namespace public or shorten its retention. The first design saved it regardless, which [leaked a log](bugs/shut-resume-makes-private-log-public.md) and [lost writes](bugs/takeover-revives-undone-settings.md).
 
-The record now also has the owners' last word on each lost field, and the lost changes that undo the others. The leader calls a field astray while the saved changes leave it otherwise, and a thaw lands only where none is (`lead/replay.rs`). So an undoing that is missing or refused costs the change that it would undo, and never the log's privacy. A setting that lets strangers in is saved only for a takeover, as the last word and under its own stamp. A shorter retention needs its own stamp too.
+The record now also has the owners' last word on each lost field, and the lost changes that undo the others. The leader calls a field astray while the saved changes leave it otherwise, and a thaw lands only where none is (`lead/replay.rs`). So an undoing that is missing or refused costs the change that it would undo, and never the log's privacy. A setting that lets strangers in is saved only for a takeover and as the last word, and `--public` only under its own stamp. A shorter retention needs its own stamp or a takeover. The resumption after a takeover puts back what had lapsed.
 
 | Option | Verdict |
 |---|---|
@@ -49,7 +49,6 @@ The network model has the rule as `ResumeNamesFirst`. In 1,500 random restores, 
 ## What is left
 
 - A leader [keeps each tail within one batch](bugs/tail-is-cut-short.md), and the stewards repeat the roster's.
-- A takeover cannot have a lost commitment saved again if that change expected a number, or if the copy ends inside a batch. The former key is barred all the same, and the owners' `resume` repeats the change.
-- Nor can it if that would leave a field astray, as when the change also set a retention that has lapsed since.
-- A lost closing time cannot be saved again if its change expected a number or waited for lost data. `resume` names it, and the owners can only close the namespace.
+- Nothing is saved again if the copy ends inside a batch. A former recovery key is barred all the same, and the owners' `resume` repeats the change.
+- A takeover [cannot land](bugs/takeover-revives-undone-settings.md) if the change that named its key would make the namespace public again.
 - A page can end between the tail and its `Resume`. Until the next page, the reader's cursor then gives those entries to the earlier era. Its root still guards it.

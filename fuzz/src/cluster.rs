@@ -55,6 +55,7 @@ impl Host {
             founding: FOUNDING.clone(),
             tuning: Tuning::default(),
             provenance: keelway_core::Provenance::Original,
+            flushed: Default::default(),
         };
         let now = Now { elapsed: Duration::ZERO, wall: START };
         let node = Node::open(config, &disk, [number as u8; 32], now)?;

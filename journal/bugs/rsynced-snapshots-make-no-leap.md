@@ -13,4 +13,4 @@ Taking `confirm-restore` on any gated node as word of a copy was weighed and lef
 
 The tests are `a_restore_that_leaves_the_mark_alone_is_noticed`, `so_is_a_snapshot_that_is_written_in_place` and `nothing_that_a_node_does_to_its_journal_makes_a_copy`. A node that writes makes three more syncs every 5 s, for which no write waits.
 
-An overwrite in place still passes for a power cut if it leaves `origin` out, or if the node was killed within 5 s of the snapshot. The manual says to replace `origin` then, as after rolling a disk back. The ignored `a_journal_that_is_written_in_place_without_its_mark_is_a_copy` shows the first case.
+An overwrite in place still passes for a power cut if the node was killed within 5 s of the snapshot. One that leaves `origin` out [is now noticed](journal-is-restored-in-place.md).

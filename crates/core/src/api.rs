@@ -11,6 +11,8 @@ pub struct Config {
     pub founding: Arc<FirstPolicy>,
     pub tuning: Tuning,
     pub provenance: crate::Provenance,
+    /// What [`crate::Node::flushed`] has said of this disk, as noted outside it. A journal that ends sooner is a copy.
+    pub flushed: keelway_store::Pos,
 }
 
 pub enum Input {

@@ -8,8 +8,8 @@ use crate::policy::Policy;
 use crate::rights;
 use keelway_format::limits::{ASKS_FOR_BATCHES, ASKS_FOR_CATALOG};
 use keelway_format::{
-    Action, Hashed, NotYet, NsId, Predecessor, Refusal, Seen, Seq, Signers, Time, Verdict, Write, WriteId,
-    limits,
+    Action, Change, DecreeProof, Hashed, NotYet, NsId, Predecessor, Refusal, Seen, Seq, Signers, Time,
+    Verdict, Write, WriteId, limits,
 };
 use keelway_marks::{mark, rule};
 
@@ -33,6 +33,19 @@ pub enum Decision {
     Accept,
     Final(Verdict),
     NotYet(NotYet),
+}
+
+impl Decision {
+    /// Whether the write waits only for entries that a recovery may have lost, and is a change that nobody can make anew
+    /// in its place. A leader may then save it again with the withheld entries, just before the resumption that names them.
+    pub fn lets_lost_change_land(self, write: &Write) -> bool {
+        matches!(self, Self::NotYet(NotYet::SeqAhead { .. } | NotYet::PredecessorMissing))
+            && (write.body.action.changes().iter().any(Change::sets_closing)
+                || DecreeProof::is_rotation(write))
+            && write.resumed_era().is_none()
+            && write.body.expect_seq < Some(ASKS_FOR_BATCHES)
+            && rule("lost-changes-land-out-of-turn")
+    }
 }
 
 /// What the entries before a number add up to.

@@ -1,5 +1,6 @@
 //! What owners must repeat of the changes of rights that a recovery has left out.
 
+use crate::revokers::{Revoker, Revokers};
 use crate::{Eras, Policy};
 use keelway_format::{
     Action, Change, Entry, Grants, Hash, Original, Owners, PublicKey, Seq, Signers, Write, WriteId, limits,
@@ -9,10 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The changes that give a log with these policy entries the effect of `lost`, in order: ends of oversights, at
 /// most one change of owners, revocations, and then withdrawals. A recovery's plan has checked `lost` against the history that saved them.
 pub fn repeats(lost: &[Write], entries: &[Entry]) -> Vec<Change> {
-    let mut revoked = BTreeMap::new();
+    let (mut revoked, revokers) = (BTreeMap::new(), Revokers::of(lost, entries));
     for Entry { write, .. } in entries {
         if let [Change::Revoke { keys, grants }] = write.body.action.changes() {
-            keys.iter().for_each(|key| _ = tighten(&mut revoked, *key, *grants));
+            let revoker = revokers.behind(write, keys);
+            keys.iter().for_each(|key| _ = tighten(&mut revoked, *key, *grants, revoker));
         }
     }
     let Some(present) = entries.iter().rev().find_map(owners_in) else { return Vec::new() };
@@ -43,9 +45,17 @@ pub fn repeats(lost: &[Write], entries: &[Entry]) -> Vec<Change> {
             },
             other => other,
         };
-        let is_due = |key: &PublicKey| !owners.keys.contains(key) && tighten(&mut revoked, *key, grants);
+        let revoker = revokers.behind(write, keys);
+        let is_due = |key: &PublicKey| {
+            !owners.keys.contains(key)
+                && Revoker::marked_by(key).is_none()
+                && tighten(&mut revoked, *key, grants, revoker)
+        };
         let keys = Vec::from_iter(keys.iter().copied().filter(is_due));
-        changes.extend((!keys.is_empty()).then_some(Change::Revoke { keys, grants }));
+        for keys in keys.chunks(limits::KEYS_PER_CHANGE - revoker.mark().iter().len()) {
+            changes
+                .push(Change::Revoke { keys: keys.iter().copied().chain(revoker.mark()).collect(), grants });
+        }
     }
     changes
         .extend(withdrawals(lost, entries, |key| !owners.keys.contains(key) && !revoked.contains_key(key)));
@@ -110,7 +120,7 @@ pub(crate) fn owners_in(entry: &Entry) -> Option<&Owners> {
     owners_named(&entry.write)
 }
 
-fn owners_named(write: &Write) -> Option<&Owners> {
+pub(crate) fn owners_named(write: &Write) -> Option<&Owners> {
     match (&write.body.action, write.body.action.changes()) {
         (Action::Create(first), _) => Some(&first.owners),
         (_, [Change::SetOwners(new) | Change::Recover(new)]) => Some(new),
@@ -128,14 +138,20 @@ fn surely_before(lost: &Write, entries: &[Entry]) -> usize {
     entries.iter().take_while(is_earlier).count()
 }
 
-/// Notes up to which number a revoked key's grants stand, and returns whether that takes anything more from it.
-fn tighten(revoked: &mut BTreeMap<PublicKey, Seq>, key: PublicKey, grants: Grants) -> bool {
+/// Notes up to which number a revoked key's grants stand, and by whose word. Returns whether that takes anything more.
+fn tighten(
+    revoked: &mut BTreeMap<PublicKey, Vec<(Seq, Revoker)>>,
+    key: PublicKey,
+    grants: Grants,
+    revoker: Revoker,
+) -> bool {
     let trusted = match grants {
         Grants::Stand => Seq::MAX,
         Grants::Fall => 0,
         Grants::FallAfter(seq) => seq,
     };
-    let is_tighter = revoked.get(&key).is_none_or(|so_far| trusted < *so_far);
-    revoked.extend(is_tighter.then_some((key, trusted)));
+    let so_far = revoked.entry(key).or_default();
+    let is_tighter = so_far.iter().all(|(until, by)| trusted < *until || revoker > *by);
+    so_far.extend(is_tighter.then_some((trusted, revoker)));
     is_tighter
 }

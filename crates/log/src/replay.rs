@@ -140,6 +140,9 @@ pub(crate) struct Replay {
     /// How many entries name a predecessor that may have been skipped or forgotten.
     pub unseen_predecessors: u64,
     time: Time,
+    /// The first change that has landed [out of its turn](Decision::lets_lost_change_land), and what it waited for. Only
+    /// changes may follow it, until the entry that begins an era.
+    out_of_turn: Option<(Seq, NotYet)>,
     /// The hash of the atomic batch that the next entry must be of, and its place in that.
     unfinished: Option<(Hash, u32)>,
     /// No skipped entry is stamped later than this.
@@ -160,6 +163,7 @@ impl Replay {
             old_through: 0,
             unseen_predecessors: 0,
             time: Time(0),
+            out_of_turn: None,
             unfinished: None,
             skipped_until: None,
             named: Ids::default(),
@@ -168,6 +172,12 @@ impl Replay {
     }
 
     pub fn step(&mut self, entry: &Prepared) -> Result<(), BadEntry> {
+        let follows = entry.seq == self.last + 1;
+        self.out_of_turn
+            .take_if(|_| follows && entry.write.resumed_era() > self.policy.as_deref().map(Policy::era));
+        if !follows || entry.write.body.action.changes().is_empty() {
+            self.check_turns()?;
+        }
         self.check(entry).map_err(|fault| BadEntry { seq: entry.seq, fault })?;
         let Prepared { seq, write, leaf, .. } = entry;
         for (IdKey { bucket, fingerprint }, _) in write.rows_at(*seq) {
@@ -274,10 +284,19 @@ impl Replay {
             Known { own: None, predecessor: seen || unseen },
         ) {
             Decision::Accept => Ok(()),
+            decision @ Decision::NotYet(why) if decision.lets_lost_change_land(write) => {
+                self.out_of_turn.get_or_insert((seq, why));
+                Ok(())
+            }
             Decision::Final(Verdict::Saved(of)) => Err(Fault::Duplicate { of }),
             Decision::Final(Verdict::Refused(why)) => Err(Fault::Refused(why)),
             Decision::NotYet(why) => Err(Fault::NotAllowed(why)),
         }
+    }
+
+    /// Fails if the log ends with a change that only the beginning of an era could excuse.
+    pub fn check_turns(&self) -> Result<(), BadEntry> {
+        self.out_of_turn.map_or(Ok(()), |(seq, why)| Err(BadEntry { seq, fault: Fault::NotAllowed(why) }))
     }
 
     fn advance(&mut self, time: Time, skipped: bool) {

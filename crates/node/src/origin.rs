@@ -3,13 +3,14 @@
 //! The file `origin` holds the birth times of itself, of the journal's folder and of its newest segment. No tool that
 //! copies files can set a birth time, so in a copy they no longer match. The file is made with the folder, and afresh at
 //! each start, with each change of members and soon after any other write, so that a restore which skips unchanged
-//! files, or overwrites them in place, is noticed too.
+//! files, or overwrites them in place, is noticed too. It also says how far the journal was flushed, which shows a
+//! restore that leaves this file alone.
 
 use crate::arrivals::Departure;
 use crate::durable::{self, Readers};
 use crate::inventory::Inventory;
 use anyhow::{Context, Result};
-use keelway_store::Segment;
+use keelway_store::{Pos, Segment};
 use serde::{Deserialize, Serialize};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -68,6 +69,9 @@ struct Mark {
     segment: Option<(PathBuf, Identity)>,
     #[serde(default)]
     last_use: Use,
+    /// The journal was durable up to here.
+    #[serde(default)]
+    flushed: u64,
     /// What the folder held when it departed, until a copy has been found to hold the same.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     inventory: Option<Inventory>,
@@ -87,6 +91,7 @@ impl Mark {
             journal: Identity::of(&folder)?,
             segment,
             last_use,
+            flushed: 0,
             inventory: None,
         })
     }
@@ -187,12 +192,17 @@ pub fn prepare_unmarked(data: &Path) -> Result<()> {
 /// Leaves a mark that tells of this use, and matches no file.
 pub fn mark_as_copy(data: &Path, last_use: Use) -> Result<()> {
     let none = || Identity { inode: 0, born: None };
-    let mark = Mark { own: none(), journal: none(), segment: None, last_use, inventory: None };
+    let mark = Mark { own: none(), journal: none(), segment: None, last_use, flushed: 0, inventory: None };
     durable::replace(&data.join(FILE), Readers::Owner, serde_json::to_vec(&mark)?)
 }
 
 pub fn last_use(data: &Path) -> Result<Use> {
     Ok(read(data)?.map_or(Use::Unknown, |mark| mark.last_use))
+}
+
+/// How far the journal had been flushed when the folder was last marked, if its node was running then.
+pub fn flushed(data: &Path) -> io::Result<Pos> {
+    Ok(Pos(read(data).map_err(io::Error::other)?.map_or(0, |mark| mark.flushed)))
 }
 
 pub fn inventory(data: &Path) -> Result<Option<Inventory>> {
@@ -214,10 +224,14 @@ pub fn mark(data: &Path) -> Result<()> {
 }
 
 pub fn mark_as(data: &Path, last_use: Use, inventory: Option<Inventory>) -> Result<()> {
+    write(data, last_use, 0, inventory)
+}
+
+fn write(data: &Path, last_use: Use, flushed: u64, inventory: Option<Inventory>) -> Result<()> {
     let path = data.join(FILE);
     let draft = durable::draft(&path, Readers::Owner)?;
     let write = || {
-        let mark = Mark { inventory, ..Mark::new(draft.path(), data, last_use)? };
+        let mark = Mark { flushed, inventory, ..Mark::new(draft.path(), data, last_use)? };
         fs::write(draft.path(), serde_json::to_vec(&mark)?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))?;
@@ -230,6 +244,7 @@ pub struct Marker {
     /// [`keelway_core::Node::member_changes`] as of the flush that is out, and as of the mark.
     flushing: AtomicU64,
     marked: AtomicU64,
+    flushed: AtomicU64,
     /// Whether a flush has ended since [`Self::catch_up`] last began a mark.
     is_behind: AtomicBool,
 }
@@ -241,8 +256,21 @@ impl Marker {
             data: data.into(),
             flushing: AtomicU64::new(0),
             marked: AtomicU64::new(0),
+            flushed: AtomicU64::new(0),
             is_behind: false.into(),
         })
+    }
+
+    fn mark(&self) -> Result<()> {
+        write(&self.data, Use::Running, self.flushed.load(Relaxed), None)
+    }
+
+    /// Takes what [`keelway_core::Node::flushed`] says now.
+    pub fn see_flushed(&self, to: Pos) {
+        if self.flushed.load(Relaxed) != to.0 {
+            self.flushed.store(to.0, Relaxed);
+            self.is_behind.store(true, Relaxed);
+        }
     }
 
     pub fn flush_begins(&self, member_changes: u64) {
@@ -254,7 +282,7 @@ impl Marker {
         self.is_behind.store(true, Relaxed);
         let flushed = self.flushing.load(Relaxed);
         if self.marked.load(Relaxed) != flushed {
-            mark(&self.data)?;
+            self.mark()?;
             self.marked.store(flushed, Relaxed);
         }
         Ok(())
@@ -267,7 +295,7 @@ impl Marker {
     /// Renews the mark if the journal has been written to. No write waits for this, and a failure leaves the old mark.
     pub fn catch_up(&self) {
         if self.is_behind.swap(false, Relaxed)
-            && let Err(error) = mark(&self.data)
+            && let Err(error) = self.mark()
         {
             tracing::debug!("{error:#}");
             self.is_behind.store(true, Relaxed);
@@ -390,9 +418,13 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "files that are overwritten in place look as they do after a power cut"]
-    fn a_journal_that_is_written_in_place_without_its_mark_is_a_copy() {
-        assert!(is_copy_after_snapshot(Marker::catch_up, "cp -a backup/journal/. data/journal"));
+    fn the_mark_keeps_how_far_the_journal_was_flushed() {
+        let data = tempfile::tempdir().unwrap();
+        run(&data, "mkdir journal");
+        let marker = Marker::new(data.path()).unwrap();
+        marker.see_flushed(Pos(77));
+        marker.catch_up();
+        assert_eq!(flushed(data.path()).unwrap(), Pos(77));
     }
 
     #[test]

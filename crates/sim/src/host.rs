@@ -144,6 +144,7 @@ impl World {
             founding: self.founding.clone(),
             tuning,
             provenance: host.provenance,
+            flushed: Default::default(),
         };
         let entropy = self.dice.of(Source::Entropy(Party::Node(node))).bytes();
         match as_built(host.lacks, || Node::open(config, &host.disk, entropy, now)) {

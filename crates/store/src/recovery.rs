@@ -94,14 +94,15 @@ fn journal_missing() -> StoreError {
 
 /// Recovers the disk. `entropy` must be fresh. All that this returns is durable.
 pub fn open(disk: &Disk, entropy: [u8; 16]) -> Result<Opened> {
-    open_with(disk, entropy, |_, _| entropy)
+    open_with(disk, entropy, Pos(0), |_, _| entropy)
 }
 
 /// As [`open`]. If a new start ID is needed, `next_start` makes it from the last one, and from whether the
-/// note proves that the journal has lost flushes.
+/// journal has lost flushes. The note can prove that, and so can `marked`, up to which it is known to have been flushed.
 pub fn open_with(
     disk: &Disk,
     entropy: [u8; 16],
+    marked: Pos,
     next_start: impl FnOnce([u8; 16], bool) -> [u8; 16],
 ) -> Result<Opened> {
     let disk_id = disk_id(disk)?;
@@ -114,8 +115,8 @@ pub fn open_with(
     let mut records = Vec::new();
     let tail = replay(disk, &state, Pos(0), &mut records)?;
     // Each opening begins a later segment, so this holds for the note of any opening.
-    let is_rolled_back =
-        flushed.as_ref().is_some_and(|note| note.to > tail.end) && rule("store.notes_prove_rollbacks");
+    let is_rolled_back = marked > tail.end
+        || flushed.as_ref().is_some_and(|note| note.to > tail.end) && rule("store.notes_prove_rollbacks");
     let flushed = flushed.filter(|note| note.opening == tail.header.opening);
     if let Err(damage) = tail.check_cut(&state, flushed.as_ref()) {
         // A reboot would take the note, and with it the only sign of this damage.
@@ -131,7 +132,7 @@ pub fn open_with(
     let is_current = flushed.zip(synced).is_some_and(|(flushed, synced)| {
         !rule("store.note_counts_flushes") || (flushed.to <= tail.end && synced.step <= state.step)
     });
-    let is_plain_restart = is_current || !rule("store.new_start_without_note");
+    let is_plain_restart = is_current && marked <= tail.end || !rule("store.new_start_without_note");
     mark(if is_plain_restart { "store.start_kept" } else { "store.start_drawn" });
     let start =
         if is_plain_restart { tail.header.start } else { next_start(tail.header.start, is_rolled_back) };

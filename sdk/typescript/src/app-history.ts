@@ -6,6 +6,7 @@ import { settingsOf } from "./format/settings.js";
 import { type Change, type Role, ROLES, type Write } from "./format/types.js";
 import { parseId } from "./format/write.js";
 import { resumedEra } from "./lineage.js";
+import { MARKS, rankOfRevocation } from "./revokers.js";
 
 export const RANK = { reader: 0, writer: 0, inviter: 1, admin: 2, owner: 3 };
 const GRANTS_PER_ROLE = 4;
@@ -279,7 +280,10 @@ export class History {
       if (this.isShut) this.whileShut.push(act.seq);
       const { grants } = change;
       const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
-      for (const key of change.keys) this.revoked.add(key, { ...act, trusted });
+      const keys = change.keys.filter((key) => !MARKS.includes(key));
+      const first = { issuer: undefined, rank: rankOfRevocation(change.keys, act.rank) };
+      for (const key of keys)
+        this.revoked.add(key, { ...act, ...(keys.length < change.keys.length && first), trusted });
       // The owners' revocation of an overseer must not be outrun by handing on.
       for (const { keys, handedOn } of act.rank === RANK.owner ? this.offices.values() : [])
         if (change.keys.some((key) => (handedOn.get(key) ?? 0) > trusted)) keys.clear();

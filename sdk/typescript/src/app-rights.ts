@@ -358,7 +358,10 @@ export class Rights {
     const hasInvited = this.catalog.appGiven
       .of(issuer)
       .some((given) => given.seq < seq && RANK[given.role] > 0);
-    return hasInvited && this.rolesBefore(key, seq).length === 0;
+    // A repeat has only a rank.
+    return (
+      (issuer === undefined ? rank === RANK.inviter : hasInvited) && this.rolesBefore(key, seq).length === 0
+    );
   }
 
   /** A key's roles in the app just before the catalog's entry `at`. */

@@ -1,6 +1,6 @@
 /** What recoveries have left out and owners must repeat, which the stewards have put in the roster. */
 
-import { History, LESSER } from "./app-history.js";
+import { History, LESSER, RANK } from "./app-history.js";
 import type { Client } from "./client.js";
 import { DEADLINE_AHEAD_MS, settledBy } from "./clock.js";
 import { bytes, decode, encode, hash, type Hash, list, struct, u32, type Value } from "./format/codec.js";
@@ -8,11 +8,13 @@ import { decreeIn, RECORD as DECREE_RECORD, same } from "./format/decree.js";
 import type { Directory } from "./format/directory.js";
 import { Domain, hashing, toHex } from "./format/hash.js";
 import type { Entry } from "./format/page.js";
-import { type Change, type Grants, type Owners, Write } from "./format/types.js";
+import { settingsOf } from "./format/settings.js";
+import { type Change, type Grants, LIMITS, type Owners, type Role, Write } from "./format/types.js";
 import { namedEra, signedAs } from "./format/write.js";
 import { resumedEra, sharedEntries } from "./lineage.js";
 import { ReadError } from "./outcome.js";
 import { lineageOf, type Policy } from "./policy.js";
+import { MARKS, rankOfRevocation } from "./revokers.js";
 
 /** The deadline of a decree before which the roster holds any. */
 const AFTER_LOSSES = 253_402_300_798_000;
@@ -115,19 +117,47 @@ function endedOversights(lost: Write[], entries: Entry[]): Change[] {
   return [...new Set(apps)].sort().flatMap((app) => now.endOfOversight(app));
 }
 
+/**
+ * Gives the rank with which a revocation counts for the app. Outside a catalog all count alike. A signer whose grant is
+ * lost passes for an admin, so that no ban is lost with it.
+ */
+function revokers(lost: Write[], entries: Entry[]): (write: Write, keys: string[]) => number {
+  const history = new History(lost.some((write) => changeOf(write)?.kind === "revoke") ? entries : []);
+  const named = lost
+    .map(changeOf)
+    .flatMap((change) => (change && "owners" in change ? change.owners.keys : []));
+  const isMarked = (write: Write) => {
+    const change = changeOf(write);
+    return change !== undefined && settingsOf(change).app === write.ns;
+  };
+  const isCatalog = history.isCatalog || lost.some(isMarked);
+  const rankOf = (key: string) => {
+    if (!isCatalog || history.everOwners.has(key) || named.includes(key)) return RANK.owner;
+    const had = (role: Role) => history.given(key, role).length > 0;
+    if (had("admin") || !had("inviter")) return RANK.admin;
+    return history.appGiven.of(key).some(({ role }) => RANK[role] > 0) ? RANK.inviter : 0;
+  };
+  return ({ signers }, keys) =>
+    rankOfRevocation(keys, signers.kind === "key" ? rankOf(signers.key) : RANK.owner);
+}
+
 /** A recovery's plan has checked `lost` against the history that saved them. */
 export function repeats(lost: Write[], entries: Entry[]): Change[] {
-  const [allOwners, revoked] = [entries.flatMap(ownersIn), new Map<string, number>()];
-  /** Notes up to which number a revoked key's grants stand, and returns whether that takes anything more from it. */
-  const tighten = (key: string, grants: Grants) => {
+  const [allOwners, revoked] = [entries.flatMap(ownersIn), new Map<string, [number, number][]>()];
+  const rankBehind = revokers(lost, entries);
+  /** Notes up to which number a revoked key's grants stand, and by whose word. Returns whether that takes anything more. */
+  const tighten = (key: string, grants: Grants, rank: number) => {
     const trusted = grants.kind === "fall_after" ? grants.seq : grants.kind === "fall" ? 0 : Infinity;
-    const isTighter = !revoked.has(key) || trusted < revoked.get(key)!;
-    if (isTighter) revoked.set(key, trusted);
+    const soFar = revoked.get(key) ?? [];
+    const isTighter = soFar.every(([until, by]) => trusted < until || rank > by);
+    if (isTighter) revoked.set(key, [...soFar, [trusted, rank]]);
     return isTighter;
   };
   for (const { write } of entries) {
     const change = changeOf(write);
-    if (change?.kind === "revoke") for (const key of change.keys) tighten(key, change.grants);
+    if (change?.kind !== "revoke") continue;
+    const rank = rankBehind(write, change.keys);
+    for (const key of change.keys) tighten(key, change.grants, rank);
   }
   let [owners, parted] = [allOwners.at(-1)!, 0];
   for (const write of lost) {
@@ -154,8 +184,16 @@ export function repeats(lost: Write[], entries: Entry[]): Change[] {
       const seq = Math.min(grants.seq, sharedEntries(lineage, namedEra(write.order)));
       grants = seq > 0 ? { kind: "fall_after", seq } : { kind: "fall" };
     }
-    const keys = change.keys.filter((key) => !owners.keys.includes(key) && tighten(key, grants));
-    if (keys.length > 0) changes.push({ kind: "revoke", keys, grants });
+    const rank = rankBehind(write, change.keys);
+    const isDue = (key: string) => !owners.keys.includes(key) && !MARKS.includes(key);
+    const keys = change.keys.filter((key) => isDue(key) && tighten(key, grants, rank));
+    const mark = MARKS.slice(rank, rank + 1);
+    while (keys.length > 0)
+      changes.push({
+        kind: "revoke",
+        keys: [...keys.splice(0, LIMITS.keysPerChange - mark.length), ...mark],
+        grants,
+      });
   }
   return [
     ...changes,

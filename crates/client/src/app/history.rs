@@ -6,7 +6,7 @@ use keelway_format::{
     Change, Entry, Era, Grants, Hash, NsId, Original, PublicKey, Reading, Role, Seq, Setting, Signers, Time,
     WriteId,
 };
-use keelway_log::Policy;
+use keelway_log::{Policy, Revoker};
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
@@ -40,6 +40,17 @@ impl From<Role> for Rank {
     }
 }
 
+impl From<Revoker> for Rank {
+    fn from(revoker: Revoker) -> Self {
+        match revoker {
+            Revoker::Host => Self::None,
+            Revoker::Inviter => Self::Inviter,
+            Revoker::Admin => Self::Admin,
+            Revoker::Owner => Self::Owner,
+        }
+    }
+}
+
 /// A grant of one role that was no invitation. It may have fallen.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Given {
@@ -56,6 +67,7 @@ pub(crate) struct Revoked {
     pub seq: Seq,
     /// The key's grants at higher numbers fall.
     pub trusted: Seq,
+    /// None for owners who signed together, and for a repeat, which has only the rank of a [`Revoker`].
     pub issuer: Option<PublicKey>,
     pub rank: Rank,
 }
@@ -153,7 +165,10 @@ impl History {
                             Grants::Fall => 0,
                             Grants::FallAfter(seq) => seq,
                         };
-                        keys.iter().for_each(|key| {
+                        let first = keys.iter().filter_map(Revoker::marked_by).min();
+                        let (issuer, rank) =
+                            first.map_or((issuer, rank), |first| (None, rank.min(first.into())));
+                        keys.iter().filter(|key| Revoker::marked_by(key).is_none()).for_each(|key| {
                             revoked.entry(*key).or_default().push(Revoked { seq, trusted, issuer, rank })
                         });
                     }

@@ -113,7 +113,10 @@ impl Rights {
         match ban.rank {
             Rank::Owner => true,
             Rank::Admin => self.roles_before(key, ban.seq).all(|role| role != Role::Admin),
-            _ => ban.issuer.is_some_and(has_invited) && self.roles_before(key, ban.seq).next().is_none(),
+            rank => {
+                ban.issuer.map_or(rank == Rank::Inviter, has_invited)
+                    && self.roles_before(key, ban.seq).next().is_none()
+            }
         }
     }
 

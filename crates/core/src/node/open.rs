@@ -47,6 +47,11 @@ impl Node {
         upkeep.copied.note_fetch(ns, now.elapsed, tuning);
     }
 
+    /// How far the journal is known to be durable.
+    pub fn flushed(&self) -> keelway_store::Pos {
+        self.host.storage.flushed
+    }
+
     /// Recovers from `disk`, blocking while it reads.
     pub fn open(config: Config, disk: &Disk, entropy: [u8; 32], now: Now) -> Result<Self, StoreError> {
         let uptime = disk.files.uptime();
@@ -58,7 +63,7 @@ impl Node {
             keelway_store::renounce_start(disk)?;
         }
         let (entropy, mut is_plain_restart) = (random.random(), true);
-        let opened = keelway_store::open_with(disk, entropy, |last, is_rolled_back| {
+        let opened = keelway_store::open_with(disk, entropy, config.flushed, |last, is_rolled_back| {
             is_plain_restart = false;
             let provenance = if is_rolled_back { Provenance::Copy } else { config.provenance };
             StartId(last).next(provenance, now.wall.0 / 1000, entropy).0

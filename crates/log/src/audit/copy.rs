@@ -74,6 +74,11 @@ impl CopyAudit {
         Ok(())
     }
 
+    /// Fails if its last entries could stand only just before a resumption that has withheld them.
+    pub fn check_turns(&self) -> Result<(), CopyError> {
+        Ok(self.replay.check_turns()?)
+    }
+
     pub fn size(&self) -> Seq {
         self.tree.size()
     }

@@ -433,6 +433,7 @@ impl Export {
     }
 
     fn finish(self) -> Result<Report, AuditError> {
+        self.replay.check_turns()?;
         let Self { head, era, resumed, first, last, is_range, tree, replay, .. } = self;
         // An export by 0.2.0 does not say that its invitations are old uses.
         let has_policy = [replay.policy_hash, replay.old_policy_hash].contains(&head.policy_hash);

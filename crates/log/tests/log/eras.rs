@@ -186,3 +186,16 @@ fn recovery_keys_take_over_a_frozen_or_shut_namespace_and_leave_an_open_one_open
         assert_eq!(attempt(&mut room, 2, HEIR, resume(2, true)), Decision::Accept);
     }
 }
+
+#[test]
+fn an_audit_takes_a_closing_time_out_of_its_turn_only_just_before_an_era_begins() {
+    for (next, is_sound) in [(Some(resume(1, false)), true), (Some(bid()), false), (None, false)] {
+        let mut room = recovered(staffed(), 1);
+        let closing = Action::change(Change::set([Setting::CloseAt(Some(Time(u64::MAX / 2)))]));
+        let lost = sign(Body { expect_seq: Some(9), ..room.body(closing) }, &[OWNER]);
+        assert_eq!(room.judge(&Hashed::new(lost.clone())), Decision::NotYet(NotYet::SeqAhead { last: 2 }));
+        room.force(&lost);
+        next.into_iter().for_each(|action| _ = room.must(&[OWNER], action));
+        assert_eq!(verify(room.network(), &room.export(1, 10)).is_ok(), is_sound);
+    }
+}

@@ -83,9 +83,11 @@ impl<'a> Replay<'a> {
             // Under its own stamp, the resumption weighs it against the later ones.
             _ if Loss::of_setting(setting) == Loss::MayClose => is_overruled && step.is_late,
             _ if is_overruled => true,
-            // These lapse. Only a takeover cannot do without them, and it never overrules a log that has gone on.
+            // These lapse, and only a takeover cannot do without them. It leaves the namespace shut, and the resumption
+            // puts them back. But strangers could read meanwhile.
             Setting::Public(true) if !self.frozen.is_public() => step.is_late || !self.is_takeover,
-            Setting::Open(true) if !self.frozen.is_open() => step.is_late || !self.is_takeover,
+            _ if self.is_takeover => false,
+            Setting::Open(true) => !self.frozen.is_open(),
             Setting::MaxAge(Some(limit)) => step.is_late && keeps_less(limit, retention.max_age_ms),
             Setting::MaxBytes(Some(limit)) => step.is_late && keeps_less(limit, retention.max_bytes),
             _ => false,

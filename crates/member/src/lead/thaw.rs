@@ -136,7 +136,10 @@ impl Thaw {
         let known = |ids: &BTreeMap<IdKey, Seen>, write: &Hashed| {
             let Known { own, predecessor } = tip.known(write);
             let is_here = write.after.is_some_and(|key| ids.contains_key(&key));
-            Known { own: ids.get(&write.id_key()).copied().or(own), predecessor: predecessor || is_here }
+            Known {
+                own: ids.get(&write.id_key()).copied().or(own),
+                predecessor: predecessor || is_here || tip.cannot_deny_predecessor(write),
+            }
         };
         let lands = |log: &Log, ids: &_, replay: &Replay| {
             replay.may_end() && log.judge(thaw, now, known(ids, thaw)) == Decision::Accept
@@ -160,9 +163,13 @@ impl Thaw {
             if !(is_tail || ((is_due || replay.is_mended_by(write)) && replay.allows(&step))) {
                 continue;
             }
-            let is_accepted = log.judge_numbered(write, time, known(&ids, write)) == Decision::Accept;
-            has_gap |= is_tail && (!is_accepted || tip.may_be_a_repeat(write));
-            if !is_accepted || tip.may_be_a_repeat(write) || (is_tail && has_gap) {
+            // Each was once accepted after this very log, so the IDs that members have forgotten since do not matter.
+            let decision = log.judge_numbered(write, time, known(&ids, write));
+            let is_accepted = (decision == Decision::Accept
+                || !is_tail && decision.lets_lost_change_land(write))
+                && (rule("core.thaws_outlast_forgotten_ids") || !tip.may_be_a_repeat(write));
+            has_gap |= is_tail && !is_accepted;
+            if !is_accepted || (is_tail && has_gap) {
                 continue;
             }
             if !write.body.action.changes().is_empty() && lands(&log, &ids, &replay) {

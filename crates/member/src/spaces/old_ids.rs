@@ -22,7 +22,7 @@ impl Tip {
     }
 
     /// Whether a leader may rightly have accepted the write, though its predecessor is not found here.
-    pub(super) fn cannot_deny_predecessor(&self, write: &Hashed) -> bool {
+    pub(crate) fn cannot_deny_predecessor(&self, write: &Hashed) -> bool {
         write.after.is_some_and(|key| self.may_have_forgotten(key))
             && rule("core.forgotten_predecessors_pass")
     }

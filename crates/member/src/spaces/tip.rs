@@ -76,12 +76,15 @@ impl Tip {
         self.log.in_era(era, write, self.at_tip(self.log.judge(write, time, self.known(write))))
     }
 
-    /// Whether a write that a leader has given the next number may have it. A copied entry may be of any era.
+    /// Whether a write that a leader has given the next number may have it. A copied or withheld entry has no era.
     pub(crate) fn allows(&self, write: &Hashed, time: Time, era: Option<Era>) -> bool {
         let mut known = self.known(write);
         known.predecessor = known.predecessor || self.cannot_deny_predecessor(write);
         let decision = self.at_tip(self.log.judge_numbered(write, time, known));
-        era.map_or(decision, |era| self.log.in_era(era, write, decision)) == Decision::Accept
+        match era {
+            Some(era) => self.log.in_era(era, write, decision) == Decision::Accept,
+            None => decision == Decision::Accept || decision.lets_lost_change_land(write),
+        }
     }
 
     fn at_tip(&self, decision: Decision) -> Decision {

@@ -184,6 +184,7 @@ impl Revocations {
             is_needed(write) || (undoings.contains(&write) && !DecreeProof::is_rotation(write))
         });
         lost.handovers = handovers(&saved, self.committed());
+        lost.words.extend(restorings(seed, &lost.handovers, &lost.last_words));
         let needs_decision = |write: &&Write| {
             write.body.action.changes() == [Change::Close]
                 || (!is_repeated_whole(write) && !words(write).all(|setting| keeps_strangers_out(&setting)))
@@ -254,6 +255,38 @@ fn undoings<'a>(
         }
     }
     undoings
+}
+
+/// The seed's own words on the fields that a takeover may set again by these `handovers`, though the namespace has
+/// opened without them. They have no effect while it is shut, and its resumption puts them back.
+fn restorings(seed: &[Entry], handovers: &[Entry], last_words: &LastWords) -> Vec<(Time, Change)> {
+    let opens =
+        |entry: &&Entry| matches!(entry.write.body.action.changes(), [Change::Resume { open: true, .. }]);
+    let opened = seed.iter().rfind(opens).map(|entry| entry.time);
+    let lapsed = handovers.iter().filter(|entry| Some(entry.time) < opened);
+    let lapsed =
+        lapsed.flat_map(|entry| settings(&entry.write).filter(|one| !last_words.overrule(one, entry.time)));
+    let restoring = |lost: Setting| {
+        let unset = match lost {
+            Setting::Open(true) => Setting::Open(false),
+            Setting::MaxAge(Some(_)) => Setting::MaxAge(None),
+            Setting::MaxBytes(Some(_)) => Setting::MaxBytes(None),
+            _ => return None,
+        };
+        let own =
+            seed.iter().flat_map(|entry| settings(&entry.write)).filter(|one| one.is_like(&lost)).last();
+        let own = own.unwrap_or(unset);
+        let has_lapsed = match (&lost, &own) {
+            (Setting::MaxAge(lost), Setting::MaxAge(own @ Some(_)))
+            | (Setting::MaxBytes(lost), Setting::MaxBytes(own @ Some(_))) => lost < own,
+            _ => lost != own,
+        };
+        (has_lapsed && rule("recover.lapsed_settings_are_put_back")).then_some(own)
+    };
+    BTreeSet::from_iter(lapsed.filter_map(restoring))
+        .into_iter()
+        .map(|own| (Time(0), Change::set([own])))
+        .collect()
 }
 
 /// The `saved` changes, with the changes that they wait for.

@@ -84,5 +84,9 @@ fn append(saved: &[Entry], writes: &[Write], network: NsId) -> Option<Vec<Entry>
         entries.push(Entry { seq, time, write: write.clone() });
     }
     let mut audit = CopyAudit::new(network, network, Frontier::default(), Vec::new());
-    audit.take(&Signed::check([saved, &entries].concat()), None).ok().map(|()| entries)
+    audit
+        .take(&Signed::check([saved, &entries].concat()), None)
+        .and_then(|()| audit.check_turns())
+        .ok()
+        .map(|()| entries)
 }

@@ -135,3 +135,11 @@ fn only_a_gap_below_the_certified_head_bars_an_export() {
     holder.rot(&payload(7));
     assert!(matches!(export(), Err(ExportError::Gap(7))));
 }
+
+#[test]
+#[ignore = "open: entries-behind-a-gap-are-left-out"]
+fn a_plan_keeps_the_entries_after_one_that_no_backup_holds() {
+    let survivor = Holder::of(&[&with_bids(History::created("lot"), 5)]);
+    survivor.rot(&payload(3));
+    assert_eq!(plan(&[survivor]).1, [2, 4, 5, 6]);
+}

@@ -333,6 +333,7 @@ fn a_slow_recovery_does_not_use_up_the_time_for_asking() {
         founding,
         tuning: Default::default(),
         provenance: keelway_core::Provenance::Original,
+        flushed: Default::default(),
     };
     let at = |elapsed_ms| keelway_core::Now { elapsed: ms(elapsed_ms), wall: stage.time() };
     let disk = disk.disk();

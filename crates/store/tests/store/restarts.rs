@@ -276,10 +276,27 @@ fn flushes_that_the_note_shows_never_pass_for_torn() {
         disk.files
             .write(from.segment(), from.offset(), &vec![filler; (journal.end().0 - from.0) as usize])
             .unwrap();
-        match keelway_store::open_with(&disk, [4; 16], |_, is_rolled_back| [is_rolled_back.into(); 16]) {
+        match keelway_store::open_with(&disk, [4; 16], keelway_store::Pos(0), |_, is_rolled_back| {
+            [is_rolled_back.into(); 16]
+        }) {
             Ok(opened) => assert_eq!((filler, opened.start), (0, [1; 16])),
             Err(error) => assert!(filler != 0 && matches!(error, StoreError::Damaged(_))),
         }
+    }
+}
+
+#[test]
+fn a_journal_that_ends_before_its_mark_has_lost_flushes_also_after_a_reboot() {
+    for is_rolled_back in [false, true] {
+        let (memory, disk, mut journal) = started();
+        let backup = memory.backup();
+        flush(&disk, &mut journal, 1).unwrap();
+        if is_rolled_back {
+            memory.restore(&backup);
+        }
+        memory.power_loss(0);
+        let opened = open_with(&disk, [4; 16], journal.end(), |_, is_copy| [7 + u8::from(is_copy); 16]);
+        assert_eq!(opened.unwrap().start, [7 + u8::from(is_rolled_back); 16]);
     }
 }
 
@@ -307,7 +324,9 @@ fn back_after_a_new_disk(filler: u8) -> Disk {
 fn a_run_on_another_disk_hides_no_lost_flush() {
     needs("store.other_disks_keep_their_proof", || is_damaged(&back_after_a_new_disk(0xff)));
     needs("store.other_disks_keep_their_proof", || {
-        let opened = open_with(&back_after_a_new_disk(0), [4; 16], |_, is_copy| [7 + u8::from(is_copy); 16]);
+        let opened = open_with(&back_after_a_new_disk(0), [4; 16], keelway_store::Pos(0), |_, is_copy| {
+            [7 + u8::from(is_copy); 16]
+        });
         opened.unwrap().start == [8; 16]
     });
 }

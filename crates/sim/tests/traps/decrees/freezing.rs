@@ -217,3 +217,18 @@ fn a_guest_is_told_that_a_deleted_namespace_is_deleted() {
         });
     }
 }
+
+#[test]
+#[ignore = "open: lost-write-lands-in-new-era"]
+fn nobody_can_send_a_lost_write_again_in_the_new_era() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        let (backups, lost) = (stage.backups(&[A])?, stage.signed_bid("lost", 250_000));
+        stage.offer(A, &lost)?;
+        stage.renew(&[A, B, C])?;
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.judge_afresh();
+        stage.reopen(G, 1)?;
+        expect(!matches!(stage.offer(G, &lost)?, keelway_protocol::Outcome::Saved(_)), "it is turned away")
+    });
+}

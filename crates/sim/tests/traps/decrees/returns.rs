@@ -208,3 +208,16 @@ fn a_lost_majority_waits_for_a_named_decree_however_long_it_takes() {
         stage.expect_no_old_era()
     });
 }
+
+#[test]
+fn a_peer_that_names_a_decree_which_nobody_has_holds_up_a_start_for_under_a_minute() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.kill(C);
+        stage.restart(B);
+        stage.say(G, B, "Eras", vec![1u32]);
+        stage.run_for(ms(45_000))?;
+        stage.bid(A, "with B's signature")?;
+        stage.end()
+    });
+}

@@ -279,3 +279,36 @@ fn a_member_that_copies_a_resumption_behind_a_trim_withholds_nothing_more() {
         expect(!backup.bytes.windows(8).any(|bytes| bytes == b"a secret"), ENDED)
     });
 }
+
+#[test]
+fn it_outlasts_the_ids_of_a_trimmed_log_however_late_the_owner_resumes() {
+    needs("core.thaws_outlast_forgotten_ids", WRONG_LOG, || {
+        let mut stage = staged(two_committees(7), right())?;
+        let (app, other) = (stage.app.clone(), stage.app_under(left()));
+        stage.create(A, &other)?;
+        let (trimmed, earlier) = (stage.signed_bid("trimmed", 60_000), stage.signed_bid("last", 30_000));
+        let Outcome::Saved(seq) = stage.offer(A, &trimmed)? else { return expect(false, "it is saved") };
+        stage.change(Change::Trim { floor: seq + 1 })?;
+        stage.settle()?;
+        let order = keelway_format::Order::in_era(0, Some(trimmed.body.id));
+        let last = keelway_format::Body { order, ..earlier.body }.sign(&stage.bidder);
+        let told = stage.unnoticed(|stage| stage.offer(A, &last))?;
+        expect(matches!(told, Outcome::Saved(_)), "it is saved")?;
+        stage.run_for(ms(2))?;
+        [A, B, C].into_iter().for_each(|node| stage.cut_power(node));
+        stage.start(B);
+        stage.run_for(ms(3_000))?;
+        stage.recover()?;
+        stage.judge_afresh();
+        let user = stage.via(G);
+        stage.resume(user, &other, 1, true)?;
+        stage.run_for(ms(keelway_format::limits::TRIMMED_IDS_KEPT_MS + 1_800_000))?;
+        // A trim elsewhere wakes the cleaner.
+        let trim = Draft::new(other.ns, &other.owner, Action::change(Change::Trim { floor: 2 })).in_era(1);
+        let sent = stage.send(user, trim, ms(5_000));
+        stage.await_outcome(sent)?;
+        stage.run_for(ms(20_000))?;
+        stage.reopen(G, 1)?;
+        stage.expect_log(G, &app, &["last"])
+    });
+}
