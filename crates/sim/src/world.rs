@@ -78,6 +78,8 @@ pub(crate) enum Event {
     Start(usize),
     /// The node looks whether it has a next key, and must take that.
     LookAtKey(usize),
+    /// The node has said that its release is too old, and its operator has seen that.
+    Outgrown(usize, &'static str),
     Poll(Life),
     RunJobs(Life),
     Done(Life, Box<Done>),
@@ -124,6 +126,8 @@ pub struct World {
     pub(crate) has_faulty_build: bool,
     /// Whether the stewards have sent a raise of the version.
     pub(crate) may_be_raised: bool,
+    /// Whether the operators read their nodes' logs, as they do at the end of a restore's round.
+    pub(crate) is_watched: bool,
     /// What each node's operator lists in the roster.
     pub cards: Vec<NodeInfo>,
     pub(crate) terms_led: BTreeSet<(Prefix, Era, u64)>,
@@ -201,6 +205,7 @@ impl World {
             omen: None,
             has_faulty_build: false,
             may_be_raised: false,
+            is_watched: false,
             terms_led: BTreeSet::new(),
             agenda: Agenda::default(),
             asked: BTreeMap::new(),
@@ -301,6 +306,10 @@ impl World {
             Event::Trickle(from, to) => self.trickle(from, to),
             Event::Start(node) => self.start(node),
             Event::LookAtKey(node) => self.look_at_key(node),
+            Event::Outgrown(node, why) if self.plan.old_nodes.contains(&node) => {
+                self.replace_release(node, why.into())
+            }
+            Event::Outgrown(..) => {}
             Event::Poll(life) if self.is_alive(life) => self.poll_if_due(life.node),
             Event::RunJobs(life) if self.is_alive(life) => self.run_jobs(life.node),
             Event::Done(life, done) if self.is_alive(life) => self.feed(life.node, Input::Done(*done)),
@@ -333,8 +342,11 @@ impl World {
             keelway_core::Event::Rejected { why, .. }
                 if why.contains("install a later release") && self.plan.old_nodes.contains(&node) =>
             {
-                // It runs on, as a real one does, until its copy of the roster stops it.
+                // It runs on, as a real one does, until its copy of the roster stops it or the faults have ended.
                 keelway_marks::mark("sim.old_release_rejects_a_batch");
+                if self.is_healed || self.is_watched {
+                    self.after(Duration::from_secs(1), Event::Outgrown(node, why));
+                }
                 None
             }
             keelway_core::Event::Rejected { why, .. } if !self.has_faulty_build => {

@@ -20,6 +20,7 @@ const TRIES: usize = 6;
 impl Run {
     pub(super) fn settle(&mut self) -> Verdict {
         self.world.tell("the operators see it through");
+        self.world.is_watched = true;
         self.retire_in_haste()?;
         self.recover()?;
         let mut late = &self.outage.away - &self.gone;
@@ -53,6 +54,7 @@ impl Run {
         self.await_followers()?;
         self.await_rosters()?;
         self.world.await_quiet()?;
+        self.world.is_watched = false;
         self.outage = Outage { away: self.gone.clone(), ..Outage::default() };
         Ok(())
     }
