@@ -9,10 +9,10 @@ A model that tested 0.6.0 found these. The simulator had hidden the first, since
 |---|---|---|---|
 | After a power cut during `rotate-key`, no write was saved until somebody vouched | A cold start waited for both keys, of which only one can run | [The keys are one node](../replacing-keys.md#old-and-new-keys-are-one-node) | `traps/new_keys.rs`, and the model |
 | Two operators both passed the check, and one crash then stopped a committee of five | The spare was judged without the other's notice | `stop::ask` judges the spare too, with the notices | `a_change_of_key_does_not_count_a_node_that_may_stop_as_its_spare` |
-| A repeat waited for ever | It waited for the node to read the roster, but the former key was shut out | It no longer waits for that. A node with no seat also takes its next key by itself | `a_node_whose_change_of_key_was_cut_short_takes_its_next_key_by_itself` |
+| A repeat waited for ever | It waited for the node to read the roster, but the former key was shut out | It waits for that only for two seconds. A node with no seat also takes its next key by itself | `a_node_whose_change_of_key_was_cut_short_takes_its_next_key_by_itself` |
 | A drained node's seat stayed with a key that no longer ran | A drained heir got no seat | It keeps its own | `a_drained_node_that_nobody_can_relieve_keeps_its_seat_under_its_new_key` |
 | The node exited, if its program had been installed again | It ran the path of a deleted file | It runs the program that the kernel has open, so the change of key is no upgrade | `a_node_restarts_after_its_program_has_been_replaced` |
-| `ns move --to NAME` found two nodes | The address book keeps a former key for a while | A name there stands for no retired key | `a_name_stands_for_the_present_key_in_a_move` |
+| `ns move --to NAME` found two nodes | The address book keeps a former key for a while | It leaves out the keys that the roster has replaced | `a_name_stands_for_the_present_key_in_a_move` |
 
 The command now also exits 5 if the node's disk is nearly full, and once nothing has moved for two minutes.
 

@@ -77,14 +77,14 @@ On `1de050b6`, storms 700000000..700020000 pass. Of restores 710000000..71001500
 On `fe939df1`, storms 720000000..720040000 pass, and so do restores 730000000..730005000 and 740000000..740007500. The host was too busy for 100,000 of either:
 with 32 cores shared with builds and tests, 20,000 storms took 12 to 16 minutes, and 5,000 restores 5 to 14.
 
-On `99757c61`, storms from 810000000 were swept. In 810058444 a first entry is never read, and that is not cured: while all disks were nearly full, one member of three found rot and got a new disk, and another had no room to catch up, so no majority was left.
+On `99757c61`, storms from 810000000 were swept. In 810058444 a first entry is never read, [which is now cured](needed-member-has-no-room.md) for a member that has missed little: while all disks were nearly full, one member of three found rot and got a new disk, and another had no room to catch up, so no majority was left.
 
 Under `STAGE_SEED` 1100, 1200 and so on to 3000, three of its traps fail once each, and have not been cured: `a_long_log_that_comes_through_a_small_window_is_no_loop` (1300), `arrears_wait_at_no_gateway` (2400) and `the_leaders_messages_do_not_grow_with_gateways_that_write_and_read` (3000). `distance_alone_holds_no_reader_back` has failed under 100.
 
-On `65b60282`, storm 950057720 never stopped flushing, and restore 950038169 could seat no committee. Neither was traced. Both pass on `fd3f2a98`, most likely only because their stories have changed.
+On `65b60282`, storm 950057720 [never stopped flushing](refused-node-keeps-reading-roster.md), and restore 950038169 [could seat no committee](plan-finds-no-node-under-new-key.md). Both are fixed, and kept as scripts.
 
 On `fd3f2a98`, storm 1100018967 stalls. One member of three had been restored from an old copy when a move seated a node whose disk had rotted, so two members lost their data and the committee rightly stopped.
-The plan should not let a storm take a majority's data. `a_storm_takes_only_a_minoritys_data` keeps the seed, and is ignored.
+That is more than the promises allow, so a storm now counts a node with such rot against each committee before it restores a member. With only that change, the seed passes on `fd3f2a98`.
 
 Storms 1100000000..1100060000 ran on `fd3f2a98`, and only that one failed. Of restores 1110000000..1110007500, seed 1110005427 fails: a client takes an honest node for a liar, since "it showed 6 entries where there are 7".
 [It had staged a limit](emptied-majority-makes-quorum.md). The host was too busy for 100,000 of either.
@@ -92,3 +92,7 @@ Storms 1100000000..1100060000 ran on `fd3f2a98`, and only that one failed. Of re
 On `ed545f42`, the 80,000 storms 1210000000..1210080000 all passed, and so did restores 1203011155 and 1203012930, which had stalled beside [the late flush](../lone-write-on-disk.md#why-the-second-flush-is-back).
 The outside check passed once on that build, with `--upgrade-from` 0.6.0 and 829,031 saved writes. Of the 820 scripts that should pass, 793 did in one run on a crowded host, and 23 could not be set up, nearly all for lack of older builds.
 `sweeps-chase-steady-grants` and `readers-hold-up-writes` missed their times, and passed on a calmer host. `recovered-lot-shuts-out-old-clients` fails as it does on 0.6.0, and `leaderless-child-is-forked` [fails at times](restored-parent-forks-living-child.md).
+
+With no vouch during a change of key, storms 1300000000..1300004000 passed. Of restores 1310000000..1310006000, [1310005079](plan-finds-no-node-under-new-key.md) needed `--seat`.
+On `5d4c7d66`, storms 1320000000..1320004000 and restores 1330000000..1330002500 ran. In storm 1320001574 a node went back to the earlier release after the raise, and kept rejecting a catch-up.
+In restore 1330000011 the judge was wrong. A node had been put back while it had no seat, so it was still a copy in the seat that a decree then gave it, and the judge counted it as sound.

@@ -553,13 +553,9 @@ pub fn find_all<'a>(nodes: impl IntoIterator<Item = &'a Node>, text: &str) -> Re
     Ok(found)
 }
 
-/// The one node with this name or key, to which a seat is to go. So a name is not also that of a retired node or a
-/// former key.
+/// The one node with this name or key.
 pub fn find<'a>(nodes: impl IntoIterator<Item = &'a Node>, text: &str) -> Result<&'a Node> {
-    let mut found = find_all(nodes, text)?;
-    if found.iter().any(|node| !node.retired) {
-        found.retain(|node| !node.retired);
-    }
+    let found = find_all(nodes, text)?;
     let keys = || Vec::from_iter(found.iter().map(|node| node.key.to_string())).join(" or ");
     ensure!(found.len() == 1, "more than one node is named {text}: give the key, {}", keys());
     Ok(found[0])

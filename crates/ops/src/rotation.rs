@@ -4,7 +4,7 @@
 use crate::{AdminPort, Card, roster};
 use anyhow::{Context, Result};
 use keelway_client::Client;
-use keelway_format::{NodeInfo, PublicKey, SecretKey};
+use keelway_format::{NodeInfo, PublicKey, SecretKey, Seq};
 use keelway_node::durable::{self, Readers};
 use keelway_node::{Config, keyfile};
 use serde::Deserialize;
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 const GLANCE: Duration = Duration::from_millis(100);
 /// How long the node may be silent, or show no progress. A start may have to replay a long journal.
 const PATIENCE: Duration = Duration::from_secs(120);
+const READING: Duration = Duration::from_secs(2);
 
 pub struct Rotation<'a> {
     config: &'a Config,
@@ -39,6 +40,7 @@ pub enum Finish {
 struct Status {
     node: PublicKey,
     listed: bool,
+    roster_size: Seq,
     disk_full: bool,
     counters: Counters,
     replicas: Vec<Replica>,
@@ -57,9 +59,11 @@ struct Replica {
 
 impl<'a> Rotation<'a> {
     pub async fn of(config: &'a Config, admin: AdminPort, client: &Client) -> Result<Self> {
-        let key = keyfile::read(&config.key_file)?.public();
-        let Status { node: running, disk_full: is_full, .. } = admin.get("/status").await?;
         let former = keyfile::former(&config.key_file);
+        // A repeat may find the node in the middle of its restart.
+        let patience = if former.exists() { PATIENCE } else { Duration::ZERO };
+        let Status { node: running, disk_full: is_full, .. } = watch(&admin, patience, |_| true).await?;
+        let key = keyfile::read(&config.key_file)?.public();
         let mut old = keyfile::find(&former)?.unwrap_or(key);
         // The operator may have swapped the two files, and only the roster says which key is the later.
         if old != key && roster::read(client).await?.heir(key) == Some(old) {
@@ -97,6 +101,8 @@ impl<'a> Rotation<'a> {
         let operator_name = listed.operators.get(&operator).cloned().unwrap_or_default();
         let text = toml::to_string(&Card { name, site, operator_name, operator, key, disk, address, url })?;
         durable::replace(card, Readers::Anybody, text)?;
+        // It had best know its own new listing, but a key with no seat may be shut out before it has read that.
+        watch(&self.admin, READING, |status| status.roster_size >= listed.size).await?;
         keyfile::advance(&self.config.key_file)?;
         self.new = Some(new);
         Ok(())
@@ -110,26 +116,35 @@ impl<'a> Rotation<'a> {
             _ = self.admin.post("/restart", serde_json::json!({})).await;
         }
         let is_taken = |seat: &Replica| seat.members.contains(&new) && seat.outgoing.is_empty();
-        let (mut progress, mut since) = (None, Instant::now());
+        let awaited = |status: &Status| status.replicas.iter().filter(|seat| !is_taken(seat)).count();
+        let is_done = |status: &Status| status.node == new && status.listed && awaited(status) == 0;
+        let progress = |status: &Status| Some((status.node, awaited(status), status.counters.catch_up_bytes));
+        let mut before = None;
         loop {
-            let status = self.admin.get::<Status>("/status").await;
-            if let Ok(status) = &status {
-                let awaited = status.replicas.iter().filter(|seat| !is_taken(seat)).count();
-                if status.node == new && status.listed && awaited == 0 {
-                    break;
-                }
-                let latest = Some((awaited, status.node, status.counters.catch_up_bytes));
-                if std::mem::replace(&mut progress, latest) != latest {
-                    since = Instant::now();
-                }
-            }
-            if since.elapsed() > PATIENCE {
+            let status =
+                watch(&self.admin, PATIENCE, |status| is_done(status) || progress(status) != before).await;
+            let status =
                 status.context("the node does not answer: see its log, start it, and repeat this")?;
-                return Ok(Finish::Stalled(progress.map_or(0, |(awaited, ..)| awaited)));
+            if is_done(&status) {
+                break;
+            } else if std::mem::replace(&mut before, progress(&status)) == before {
+                return Ok(Finish::Stalled(awaited(&status)));
             }
             tokio::time::sleep(GLANCE).await;
         }
         std::fs::remove_file(keyfile::former(&self.config.key_file)).context("cannot delete the old key")?;
         Ok(Finish::Done(new))
+    }
+}
+
+/// The node's first status of which `is_so` holds, or else its last answer within `patience`.
+async fn watch(admin: &AdminPort, patience: Duration, is_so: impl Fn(&Status) -> bool) -> Result<Status> {
+    let end = Instant::now() + patience;
+    loop {
+        let status = admin.get("/status").await;
+        if status.as_ref().is_ok_and(&is_so) || Instant::now() >= end {
+            return status;
+        }
+        tokio::time::sleep(GLANCE).await;
     }
 }

@@ -219,18 +219,20 @@ fn a_committee_of_three_has_no_member_to_spare() {
     assert_eq!(shell.ok("cd home/dev/node1; ls node.key*"), "node.key");
 }
 
-const ROTATE: &str = "keelway node rotate-key --config home/dev/node1/node.toml --key dev-operator";
+const ROTATE: &str = "keelway node rotate-key --config home/dev/node1/node.toml --key operator1";
 
 fn five_members() -> Shell {
     let shell = Shell::offline();
-    shell.ok("keelway dev --detach --nodes 5 --members 5 --operators 1");
+    shell.ok(
+        "keelway dev --detach --nodes 5 --members 5 --operators 1; cp home/dev/keys/operator1.key home/keys",
+    );
     shell
 }
 
 #[test]
 fn a_change_of_key_does_not_count_a_node_that_may_stop_as_its_spare() {
     let shell = five_members();
-    eventually(&shell, "keelway node ok-to-stop node2 --key dev-operator");
+    eventually(&shell, "keelway node ok-to-stop node2 --key operator1");
     assert!(shell.exits(5, ROTATE).stdout.contains("node2"));
     assert_eq!(shell.ok("cd home/dev/node1; ls node.key*"), "node.key");
 }
@@ -239,7 +241,7 @@ fn a_change_of_key_does_not_count_a_node_that_may_stop_as_its_spare() {
 fn a_node_restarts_after_its_program_has_been_replaced() {
     let shell = Shell::offline();
     shell.ok(
-        "cp $(command -v keelway) installed; ./installed dev --detach --nodes 5 --members 5 --operators 1",
+        "cp $(command -v keelway) installed; ./installed dev --detach --nodes 5 --members 5 --operators 1; cp home/dev/keys/operator1.key home/keys",
     );
     shell.ok("echo 'exit 1' >next; chmod +x next; mv next installed");
     eventually(&shell, ROTATE);
@@ -257,7 +259,10 @@ fn a_name_stands_for_the_present_key_in_a_move() {
 #[test]
 fn a_node_whose_change_of_key_was_cut_short_takes_its_next_key_by_itself() {
     let shell = Shell::offline();
-    shell.ok("keelway dev --detach --nodes 4 --members 3 --operators 1; keelway node drain node1 --key dev-operator");
+    shell.ok(
+        "keelway dev --detach --nodes 4 --members 3 --operators 1; cp home/dev/keys/operator1.key home/keys",
+    );
+    shell.ok("keelway node drain node1 --key operator1");
     let admin = text(&shell.nodes()[0]["admin"]);
     eventually(&shell, &format!("curl -s {admin}/status | grep '\"replicas\":\\[\\]'"));
     // The command lists the next key, and then fails to keep the former one.

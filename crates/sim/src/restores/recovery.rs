@@ -211,7 +211,11 @@ impl Run {
                 return Ok(());
             }
             let mut replace = if is_forced { self.stalled() } else { Vec::new() };
-            let unsound = if is_forced { self.unsound() } else { self.outage.lost() };
+            let mut unsound = if is_forced { self.unsound() } else { self.outage.lost() };
+            // A node that was put back while it had no seat is still a copy in the next that it gets, until it rejoins.
+            unsound.extend(
+                (0..NODES).filter(|node| replicas_of(&self.world, *node).iter().any(|one| one.copied)),
+            );
             replace.retain(|prefix| !self.seats.living[prefix].survives(&unsound));
             if is_forced && (replace.is_empty() || !self.awaits_vouches()) {
                 break;

@@ -34,7 +34,13 @@ pub struct Args {
 impl Destination {
     async fn find(&self, context: &Context) -> Result<(NsId, Vec<survey::Node>)> {
         let ns = context.ns(&self.ns)?;
-        let book = survey::book(context.client()?, &super::http(context)).await?;
+        let mut book = survey::book(context.client()?, &super::http(context)).await?;
+        // The book keeps a node's former key for a while, and only the roster tells that from a retired node.
+        let is_shared = |name: &String| survey::find_all(&book, name).is_ok_and(|found| found.len() > 1);
+        if self.to.iter().any(is_shared) {
+            let roster = keelway_ops::roster::read(context.client()?).await?;
+            book.retain(|node| roster.heir(node.key).is_none());
+        }
         let find = |name: &String| survey::find(&book, name).cloned();
         let nodes = self.to.iter().map(find).collect::<Result<Vec<_>>>()?;
         let distinct = BTreeSet::from_iter(nodes.iter().map(|node| node.key)).len();
