@@ -1,14 +1,12 @@
 """Dead letters do not spin a worker, stop good entries or breed, and an entry that kills workers gets one."""
 
 import json
+import time
 
 import pytest
 
-from gateways import Liar
 from rig import Connect, Json, Network
 from test_apps import create_lots
-from test_liars import DECLINED, QUERY, UNAVAILABLE
-from test_proxy import generated, running  # noqa: F401
 from test_trouble import fill, letters, places, take, work
 
 
@@ -25,16 +23,18 @@ def test_a_worker_gets_past_a_letters_notice_that_it_keeps_rejecting(
     assert [letter["seq"] for letter in letters(network, dead)] == [2]
 
 
+@pytest.mark.parametrize("dev_flags", [["--nodes", "6", "--members", "3"]], ids=["six nodes"])
 def test_a_worker_starts_while_its_dead_letter_namespace_is_down(network: Network, connect: Connect) -> None:
-    direct = connect()
-    [lot], house, dead = create_lots(network, 1), direct.create("house"), direct.create("dead")
-
-    def answer(message: bytes) -> bytes | None:
-        is_of_it = message.startswith(QUERY) and message[9:41].hex() == dead
-        return DECLINED + message[1:9] + UNAVAILABLE if is_of_it else None
-
-    client = connect([Liar(network.urls[0], answer=answer).url], stay=True)
-    assert work(client, house, dead_letter=dead)["entries"] == [f"{lot}:1"]
+    [lot], [made] = create_lots(network, 1), network.cli("ns", "create", "dead", "--own-committee")
+    dead, near = made["ns"], network.cli("ns", "show", lot)[0]
+    while network.cli("ns", "show", dead)[0]["committee"] == near["committee"]:
+        time.sleep(0.1)
+    far = {node["name"]: node["url"] for node in network.nodes() if node["name"] not in near["members"]}
+    configs = ",".join(map(str, network.home.glob("dev/*/node.toml")))
+    network.cli("ns", "move", dead, "--to", ",".join(far), "--config", configs)
+    network.kill(*far.values())
+    client = connect([url for url in network.urls if url not in far.values()])
+    assert work(client, client.create("house"), dead_letter=dead)["entries"] == [f"{lot}:1"]
 
 
 def test_groups_that_read_each_others_letters_quote_them_once(network: Network, connect: Connect) -> None:
@@ -80,13 +80,15 @@ def test_an_entry_that_kills_each_worker_becomes_a_letter(network: Network, conn
     assert deaths >= 4
 
 
-def test_an_entry_after_which_no_caller_comes_back_becomes_a_letter(network: Network) -> None:
-    for command in "ns create lot", "ns create dead":
-        network.cli(*command.split())
-    with running(network) as proxy:
-        kinds = []
-        for _ in range(5):
-            joining = {"group": "g", "ns": "lot", "dead_letter": "dead", "lease_ms": 3000}
-            turn = proxy("next_turn", proxy("join", body=joining)["worker"], body={})
-            kinds += [one["kind"] for one in turn["entries"] + turn["notices"]]
-    assert kinds == ["create"] * 4 + ["dead_letter"]
+def test_workers_that_are_killed_while_their_sink_takes_nothing_make_no_letter(
+    network: Network, connect: Connect
+) -> None:
+    writer = connect()
+    [lot], house, dead = create_lots(network, 1), writer.create("house"), writer.create("dead")
+    work(writer, house, dead_letter=dead)
+    fill(writer, lot, [b"bid"])
+    for _ in range(6):
+        worker = connect()
+        worker.call("join", house, group="g", lease_ms=1000, dead_letter=dead)
+        assert take(worker, 1)["entries"] == [f"{lot}:2"]
+        worker.stop()

@@ -6,7 +6,7 @@ Tried as a backend engineer would, an order service on 0.6.0 could not run unatt
 
 ## The program
 
-`bugs/record/settling.py` keeps eight lots open, each of which closes by its time while orders still come. About one order in 80 is bad, in one of six ways that each give PostgreSQL another error.
+`bugs/record/settling.py` keeps eight lots open, each of which closes by its time while orders still come. About one order in 80 is bad, in one of five ways that each give PostgreSQL another error.
 Two groups settle them: three of `keelway pipe`, and two programs that keep their own places behind the proxy. The nodes' and workers' faults run beside the database's. The standby is asynchronous and is stopped before each failover, so each one undoes bookings.
 
 The judge knows which orders are bad. So it demands more than a row or a letter: a good order with a letter fails too. It reads tables without keys, which a doubled row could enter, and it must find eight planted faults in each run.

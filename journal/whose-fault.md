@@ -29,15 +29,26 @@ Turning the list round is not enough. A missing right would then make a letter o
 1. A short list names the outages (`postgres/errors.rs`, `Webhook::send`, exit 75). One loop outlasts them (`outage.rs`).
 2. Any other failure halves the batch.
 3. If one entry fails by itself, and no entries at all fail in the same way, the worker ends and names the error.
-4. If the error is of a kind that the set-up usually causes, the entry holds up its namespace. It is blamed when it fails again after the sink has taken other data (`blame.rs`).
-5. Otherwise it is blamed, and gets its letter after its tries.
+4. If the error is one that bad entries usually cause, such as a constraint or status 400, the entry is blamed, and gets its letter after its tries.
+5. Otherwise it holds up its namespace. It is blamed once the sink has taken other data between two failures (`blame.rs`).
 
-The list in step 4 may be incomplete, or too long, without ending a worker. An error that it lacks makes letters, in which nothing is lost, and one too many delays a letter until another order comes.
+The list in step 4 may be incomplete without ending a worker, since an error that it lacks only delays a letter until another order comes.
 
-The first form of step 4 took any success since the entry's first failure as proof. A right that is revoked twice would then have made letters of the orders that were still pausing from the first time. Now each entry that fails for the first time voids the proof.
+## Wrong guesses
+
+A model that tested the first version found the last three.
+
+| Guess | What happened | Now |
+|---|---|---|
+| Any success since an entry's first failure is proof | A right that is revoked twice would make letters of the orders that still pause from the first time | Each new failure voids the proof |
+| The errors of the set-up can be listed | A trigger with no `return`, or a missing row of settings, made a letter of every order | The list names the errors of rows. A `not null` column that nothing fills is found in the catalog |
+| A webhook that takes an empty body is sound | A relay with an expired token took it, and so did one of two servers behind a balancer | Only data is proof, and two empty bodies are sent |
+| A time-out's context shows a wait for a lock | A table's lock has none, so a good order got a letter while an index was built | A time-out halves the batch, and never makes a letter. A `lock_timeout` below the statement's was built too, but misses a slow foreign table or a busy server |
 
 ## Limits
 
 - A set-up that makes every order look bad, such as a new check that none meets, still fills the dead-letter log. So does one that fails only some kinds of good order while others pass.
+- A webhook cannot be tried with later entries. So one that gives an unusual answer to the first data of its batch holds up that namespace until another has data.
+- An order that always runs out of time holds up its namespace until somebody moves the place, and costs its worker one time-out every 30 s.
 - A command says which it is by its exit code, so it is sent no empty batch.
 - An entry that always ends its connection, or that a webhook never answers, looks like an outage.

@@ -27,14 +27,14 @@ OPEN_LOTS, LOT_LIFE_S, TOKEN = 8, (15, 45), "settling-token-of-the-proxy"
 # How long the workers may take to finish once the faults have ended. Only a hang reaches it.
 DRAIN_S = 300
 # Each kind of bad order, with its share of all. `pipe`'s table turns each down with another error.
-BAD = {"garbled": 0.004, "deep": 0.001, "stranger": 0.004, "misfiled": 0.001, "repeated": 0.002, "slow": 0.00005}
+BAD = {"garbled": 0.004, "deep": 0.001, "stranger": 0.004, "misfiled": 0.001, "repeated": 0.002}
 
 SCHEMA = """
     create table keelway_entries (ns text, seq bigint, time timestamptz, kind text, signer text, data text,
         bytes bytea, primary key (ns, seq));
     create table keelway_notices (grp text, ns text, kind text, seq bigint, first bigint, time timestamptz,
         era integer not null default 0, primary key (grp, ns, kind, seq, era));
-    create table customers as select 'good' as name union values ('misfiled'), ('slow');
+    create table customers as select 'good' as name union values ('misfiled');
     create table orders (id text primary key);
     create table arrivals (arrival bigserial, lot text, seq bigint, data text);
     create function settle() returns trigger language plpgsql as $$
@@ -43,7 +43,6 @@ SCHEMA = """
         select name into strict customer from customers where name = doc->>'kind';
         execute format('insert into %I values ($1)', case customer when 'misfiled' then 'attic' else 'orders' end)
             using doc->>'id';
-        perform pg_sleep(60) where customer = 'slow';
         insert into arrivals (lot, seq, data) values (new.ns, new.seq, new.data);
         return null;
     end $$;
@@ -191,6 +190,7 @@ def faults(net: Network, pair: Pair, services: list[Service], dice: random.Rando
         "the database crashes": lambda away_s: pair.restart(signal.SIGQUIT, away_s),
         "the database fails over": pair.fail_over,
         "a trigger lacks its right": withhold_right,
+        "a trigger's table is locked": lambda away_s: pair.sql(f"begin; lock orders; select pg_sleep({away_s}); end"),
         "the table is locked": lambda away_s: pair.sql(f"begin; lock keelway_entries; select pg_sleep({away_s}); end"),
     }
 

@@ -3,6 +3,7 @@
 import json
 import subprocess
 
+import psycopg
 import pytest
 
 from rig import BOOKED, House, open_house, until
@@ -34,7 +35,6 @@ BAD_ORDERS = {
     "an assertion": "assert new.data <> 'bad'",
     "a code of its own": "if new.data = 'bad' then raise insufficient_privilege; end if",
     "a table that the order names": "execute format('table %I', replace(new.data, 'good', 'customers'))",
-    "an order that takes too long": "perform pg_sleep(60) where new.data = 'bad'",
     "a unique index in another table": f"{RELAY}; insert into orders select 'bad' where new.data = 'bad'",
 }
 FAULTS_OF_THE_SET_UP = {
@@ -42,6 +42,12 @@ FAULTS_OF_THE_SET_UP = {
     "no right to the trigger's table": "revoke insert on orders from plain",
     "no such table": "alter table orders rename to others",
     "no such column": "alter table keelway_entries rename signer to author",
+    "a column that nothing fills": """
+        alter table keelway_entries add clerk text not null default '';
+        alter table keelway_entries alter clerk drop default;
+        drop trigger step on keelway_entries""",
+    "a trigger that returns nothing": """
+        create or replace function step() returns trigger language plpgsql as $$ begin end $$""",
     "no policy": "alter table keelway_entries enable row level security",
     "a trigger for each statement": """
         create function shut() returns trigger language plpgsql as $$ begin raise 'stocktaking'; end $$;
@@ -73,6 +79,29 @@ def test_a_bad_order_gets_its_letter_whatever_its_error(step: str) -> None:
         house.cli("write", "lot 0", "--lines", lines="bad\ngood\n")
         subprocess.run(worker, check=True)
         assert books(house) == (["good"], ["bad"])
+
+
+def test_a_run_of_bad_orders_does_not_hold_up_a_lone_lot() -> None:
+    with open_house() as house:
+        house.create(range(1))
+        worker, bad = set_up(house, BAD_ORDERS["a row that is not found"]), [f"bad {n}" for n in range(12)]
+        house.cli("write", "lot 0", "--lines", lines="\n".join([*bad, "good"]))
+        subprocess.run([*worker, "--tries", "1"], check=True)
+        assert books(house) == (["good"], bad)
+
+
+def test_an_order_that_waits_for_a_lock_holds_up_only_its_lot_and_gets_no_letter() -> None:
+    with open_house() as house:
+        house.create(range(2))
+        worker = set_up(house, "if new.data = 'refund' then insert into orders values ('refund'); end if")
+        house.cli("write", "lot 0", "--lines", lines="refund\ngood\n")
+        house.cli("write", "lot 1", "other")
+        with psycopg.connect(house.database) as blocker:
+            blocker.execute("lock orders in share mode")
+            assert subprocess.run(worker, check=False).returncode == 1
+            assert books(house) == (["other"], [])
+        subprocess.run(worker, check=True)
+        assert books(house) == (["good", "other", "refund"], [])
 
 
 def test_a_repeated_order_is_not_taken_for_a_clash_of_numbers() -> None:

@@ -2,7 +2,8 @@
 //!
 //! For a while after a lease has run out, workers say in the group's log what they are about to try. If one's lease
 //! then runs out too, its successor gives those entries in smaller batches, and in the end one by one. A write that has
-//! ended three workers by itself is given up. All of this is a hint: a trim of the log only costs more deaths.
+//! ended three workers by itself is given up, if the sink has taken other data between two of its deaths. Otherwise the
+//! sink may only be down, and its workers be killed as they wait. All of this is a hint: a trim of the log only costs more deaths.
 
 use super::{ledger::Ledger, memos, record::Record};
 use crate::app_reader::Piece;
@@ -24,6 +25,8 @@ pub(super) struct Trying {
     worker: String,
     /// The level of suspicion, should the worker die.
     level: usize,
+    /// Whether the sink has taken other data since a worker died with this.
+    is_proved: bool,
     /// By namespace, twice the number of the batch's last entry, and one more for a notice.
     last: HashMap<String, u64>,
 }
@@ -31,14 +34,8 @@ pub(super) struct Trying {
 impl Trying {
     /// Says that the worker's batch has done it no harm.
     pub fn nothing(worker: &str) -> Self {
-        Self { worker: worker.into(), level: 0, last: HashMap::new() }
+        Self { worker: worker.into(), level: 0, is_proved: false, last: HashMap::new() }
     }
-}
-
-/// An entry that counts as the end of this worker's lease. A proxy writes it as it leaves for a caller that is gone.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Died {
-    pub died: String,
 }
 
 /// What a worker must do about a batch.
@@ -53,6 +50,7 @@ pub(super) enum Care {
 struct Suspicion {
     last: u64,
     level: usize,
+    is_proved: bool,
     /// The worker that had the entries. They are cleared if it turns out to be alive.
     worker: String,
 }
@@ -94,8 +92,6 @@ impl Deaths {
                 let payload = entry.write.payload().map_or(&[][..], |bytes| bytes);
                 if let Ok(trying) = serde_json::from_slice::<Trying>(payload) {
                     self.trying.insert(trying.worker.clone(), trying);
-                } else if let Ok(Died { died }) = serde_json::from_slice(payload) {
-                    self.lose(&died, entry.time);
                 }
             }
         }
@@ -103,30 +99,42 @@ impl Deaths {
 
     fn lose(&mut self, worker: &str, time: Time) {
         self.last_lapse = Some(time);
-        let Some(Trying { worker, level, last }) = self.trying.remove(worker) else { return };
+        let Some(Trying { worker, level, is_proved, last }) = self.trying.remove(worker) else { return };
         let suspicion = |(ns, last): (String, u64)| {
-            Some((ns.parse::<NsId>().ok()?, Suspicion { last, level, worker: worker.clone() }))
+            Some((ns.parse::<NsId>().ok()?, Suspicion { last, level, is_proved, worker: worker.clone() }))
         };
         self.suspicions.extend(last.into_iter().filter_map(suspicion));
     }
 
-    /// `now` is the latest time in the group's log.
-    pub fn care(&self, worker: &str, batch: &[Piece], now: Time) -> Care {
+    fn suspicion(&self, piece: &Piece) -> Option<&Suspicion> {
+        self.suspicions.get(&piece.ns()).filter(|one| span(piece).is_some_and(|(first, _)| first <= one.last))
+    }
+
+    /// Whether a worker has died with one write of this namespace alone. The others then go first.
+    pub fn is_dire(&self, ns: NsId) -> bool {
+        self.suspicions.get(&ns).is_some_and(|one| one.level > MOST_WRITES.len())
+    }
+
+    /// `now` is the latest time in the group's log. The worker `has_taken` data under its present claim.
+    pub fn care(&self, worker: &str, batch: &[Piece], now: Time, has_taken: bool) -> Care {
         let Some(lapse) = self.last_lapse else { return Care::None };
-        let work = || batch.iter().filter_map(|piece| Some((piece, span(piece)?)));
-        let level_of = |(piece, (first, _)): (&Piece, (u64, u64))| {
-            self.suspicions.get(&piece.ns()).filter(|one| first <= one.last).map_or(0, |one| one.level)
-        };
-        let level = work().map(level_of).max().unwrap_or(0);
+        let work = || batch.iter().filter_map(|piece| Some((piece, span(piece)?.1)));
+        let worst = batch.iter().filter_map(|piece| self.suspicion(piece)).max_by_key(|one| one.level);
+        let (level, was_proved) = worst.map_or((0, false), |one| (one.level, one.is_proved));
         let writes: usize = work().map(|(piece, _)| piece.cuts().len() + 1).sum();
         let smallness = MOST_WRITES.iter().filter(|most| writes <= **most).count();
         let was_there =
             work().any(|(piece, _)| piece.entries.first().is_none_or(|first| first.time <= lapse));
-        if smallness < level.min(MOST_WRITES.len()) || level >= MOST_WRITES.len() + LONE_DEATHS {
+        if smallness < level.min(MOST_WRITES.len()) || was_proved && level >= MOST_WRITES.len() + LONE_DEATHS
+        {
             Care::Withhold
         } else if level > 0 || was_there && now <= lapse.plus_ms(WARY_MS) {
-            let last = work().map(|(piece, (_, last))| (piece.ns().to_string(), last)).collect();
-            Care::Announce(Trying { worker: worker.into(), level: level.max(smallness) + 1, last })
+            Care::Announce(Trying {
+                worker: worker.into(),
+                level: level.max(smallness).saturating_add(1),
+                is_proved: was_proved || level > 0 && has_taken,
+                last: work().map(|(piece, last)| (piece.ns().to_string(), last)).collect(),
+            })
         } else {
             Care::None
         }

@@ -378,12 +378,6 @@ impl Worker {
         result
     }
 
-    /// Leaves for a caller that has died with the last batch. That counts against it, as a worker's own death does.
-    pub async fn abandon(self) {
-        drop(self.asks.send(Ask::Abandon));
-        self.leave().await;
-    }
-
     /// As dropping it, but waits until the others can take its shares.
     pub async fn leave(mut self) {
         drop(self.asks);

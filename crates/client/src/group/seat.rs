@@ -3,7 +3,7 @@
 //! It writes one record at a time and reads it back before it goes on, so the ledger alone says what it holds.
 //! It changes its claim only between batches, so workers that stay alive never get the same entry.
 
-use super::deaths::{self, Care, Died, Trying};
+use super::deaths::{self, Care, Trying};
 use super::{Claim, Group, GroupError, Shares, Tries};
 use super::{ledger::PLACES_PER_RECORD, log::Log, memos, record::Record, sieve::Sieve};
 use crate::app::{History, Rank};
@@ -30,8 +30,6 @@ pub(super) enum Ask {
     PutBack,
     Reject(Rejection),
     Spare,
-    /// The caller has died with its batch, and the worker leaves next.
-    Abandon,
     /// It is answered once the earlier ones are carried out.
     Flush(oneshot::Sender<()>),
 }
@@ -68,6 +66,8 @@ pub(super) struct Seat {
     has_put_back: bool,
     /// Whether the log names the last batch as one that this worker is trying.
     is_trying: bool,
+    /// Whether the caller has taken any data under this claim.
+    has_taken: bool,
     /// The places that are committed, and not in the log yet.
     unsaved: BTreeMap<NsId, Cursor>,
     /// Its first claim's entry.
@@ -107,6 +107,7 @@ impl Seat {
             sieve: Sieve::default(),
             has_put_back: false,
             is_trying: false,
+            has_taken: false,
             unsaved: BTreeMap::new(),
             joined: None,
             claimed_at: 0,
@@ -129,7 +130,6 @@ impl Seat {
             match ask {
                 Ask::Next | Ask::Commit => self.take_back(),
                 Ask::PutBack | Ask::Reject(_) => self.in_hand.clear(),
-                Ask::Abandon => self.abandon().await,
                 Ask::Resume(_) | Ask::Spare | Ask::Flush(_) => {}
             }
         }
@@ -180,7 +180,6 @@ impl Seat {
                 Some(Ask::Commit) => self.commit().await?,
                 Some(Ask::PutBack) => self.put_back().await,
                 Some(Ask::Reject(rejection)) => self.reject(rejection).await?,
-                Some(Ask::Abandon) => self.abandon().await,
                 Some(Ask::Spare) => self.spare().await,
                 Some(Ask::Flush(done)) => _ = done.send(()),
                 Some(Ask::Resume(own)) => self.resume(self.log.ledger.with_own(own, &self.reader.catalog)),
@@ -214,7 +213,7 @@ impl Seat {
         if batch.entries.is_empty() && batch.notices.is_empty() {
             return self.commit().await;
         }
-        let care = || self.log.deaths.care(&self.worker, self.sieve.in_hand(), self.log.time);
+        let care = || self.log.deaths.care(&self.worker, self.sieve.in_hand(), self.log.time, self.has_taken);
         match self.group.dead_letter.map_or(Care::None, |_| care()) {
             Care::None => self.is_trying = false,
             Care::Announce(trying) => {
@@ -236,12 +235,6 @@ impl Seat {
     async fn spare(&mut self) {
         if std::mem::take(&mut self.is_trying) {
             self.jot(&Trying::nothing(&self.worker)).await;
-        }
-    }
-
-    async fn abandon(&mut self) {
-        if self.group.dead_letter.is_some() {
-            self.jot(&Died { died: self.worker.clone() }).await;
         }
     }
 
@@ -306,7 +299,7 @@ impl Seat {
 
     fn resume(&mut self, places: Places) {
         if let Some((claim, stage @ Stage::Claimed)) = &mut self.serving {
-            (*stage, self.sieve) = (Stage::Reading, Sieve::default());
+            (*stage, self.sieve, self.has_taken) = (Stage::Reading, Sieve::default(), false);
             let ledger = &self.log.ledger;
             self.reader.catalog.listers.recall(ledger.places());
             let older = ledger.older().iter().filter(|_| !self.has_put_back);
@@ -391,10 +384,14 @@ impl Seat {
                 rest.push(piece);
             }
         }
+        let (dire, rest) = rest.into_iter().partition(|piece| self.log.deaths.is_dire(piece.ns()));
         self.sieve.push(rest);
+        self.sieve.push(dire);
     }
 
     fn take_back(&mut self) {
+        let mut entries = self.sieve.in_hand().iter().flat_map(|piece| &piece.entries);
+        self.has_taken |= entries.any(|entry| entry.write.payload().is_some());
         self.sieve.accept();
         self.unsaved.extend(self.in_hand.drain(..).map(|cursor| (cursor.ns, cursor)));
     }

@@ -442,14 +442,16 @@ fn a_webhook_is_told_who_calls_and_may_name_the_date_of_the_next_try() {
 #[test]
 fn any_answer_rejects_an_entry_unless_an_empty_body_gets_it_too() {
     let shell = with_lots(1);
-    shell.ok("keelway ns create dead; keelway write lot1 poison; keelway write lot1 bid");
+    shell.ok("keelway ns create dead; for data in first poison bid; do keelway write lot1 $data; done");
     let pipe =
         |url: &str| format!("keelway pipe --app house --group g --dead-letter dead --tries 1 --to {url}");
     let (locked, _, _server) = webhook(|_, _| 403);
     shell.fails(1, &format!("{} --follow", pipe(&locked)), "403");
-    // It has no other entry to show that it works.
-    let (picky, _, _server) = webhook(|_, body| if body.is_empty() { 400 } else { 403 });
-    shell.fails(1, &pipe(&picky), "has not moved past entry 1");
+    let (balanced, _, _server) = webhook(|count, _| [200, 404][count % 2]);
+    shell.fails(1, &format!("{} --follow", pipe(&balanced)), "404");
+    // It takes no data to show that it works.
+    let (relay, _, _server) = webhook(|_, body| if body.contains(r#""kind":"data""#) { 401 } else { 200 });
+    shell.fails(1, &pipe(&relay), "has not moved past entry 2");
     assert_eq!(shell.ok("keelway read dead --raw"), "");
 
     let (walled, bodies, _server) = webhook(|_, body| if body.contains("poison") { 403 } else { 200 });

@@ -20,17 +20,17 @@ export interface Trying {
   worker: string;
   /** The level of suspicion, should the worker die. */
   level: number;
+  /** Whether the sink has taken other data since a worker died with this. */
+  is_proved: boolean;
   /** By namespace, twice the number of the batch's last entry, and one more for a notice. */
   last: Record<string, number>;
 }
 
-/** A proxy says that a worker has `died` as it leaves for a caller that is gone. That counts as the end of its lease. */
-function hintIn({ text }: Entry): Trying | { died: string } | undefined {
+function tryingIn({ text }: Entry): Trying | undefined {
   try {
-    const hint = JSON.parse(text) as Trying & { died?: unknown };
-    if (typeof hint.died === "string") return { died: hint.died };
-    const isWhole = [hint.level, ...Object.values(hint.last)].every(Number.isSafeInteger);
-    return isWhole && typeof hint.worker === "string" ? hint : undefined;
+    const trying = JSON.parse(text) as Trying;
+    const isWhole = [trying.level, ...Object.values(trying.last)].every(Number.isSafeInteger);
+    return isWhole && typeof trying.worker === "string" ? trying : undefined;
   } catch {
     return undefined;
   }
@@ -57,9 +57,8 @@ export class Deaths {
       for (const all of [trying, suspicions]) all.clear();
       this.lastLapse = undefined;
     } else if (!record) {
-      const hint = hintIn(entry);
-      if (hint && "op" in hint) trying.set(hint.worker, hint);
-      else if (hint) this.lose(hint.died, entry.time);
+      const batch = tryingIn(entry);
+      if (batch) trying.set(batch.worker, batch);
     }
   }
 
@@ -70,27 +69,33 @@ export class Deaths {
     this.lastLapse = time;
   }
 
+  /** Whether a worker has died with one write of this namespace alone. The others then go first. */
+  isDire(ns: string): boolean {
+    return (this.suspicions.get(ns)?.level ?? 0) > MOST_WRITES.length;
+  }
+
   /**
    * What a worker must write before it gives a batch, if anything. To `withhold` it is to halve it, or to give up the one
-   * write that is left. `now` is the latest time in the group's log.
+   * write that is left. `now` is the latest time in the group's log. The worker `hasTaken` data under its present claim.
    */
-  care(worker: string, batch: Piece[], now: number): Trying | "withhold" | undefined {
+  care(worker: string, batch: Piece[], now: number, hasTaken: boolean): Trying | "withhold" | undefined {
     const lapse = this.lastLapse;
     if (lapse === undefined) return undefined;
     const work = batch.filter((piece) => isWork(piece) && !piece.after.isMark);
-    let [level, writes] = [0, 0];
+    let [level, wasProved, writes] = [0, false, 0];
     for (const piece of work) {
-      const suspicion = this.suspicions.get(piece.ns);
-      if (suspicion && numberOf(piece, 0) <= suspicion.last[piece.ns]!)
-        level = Math.max(level, suspicion.level);
+      const one = this.suspicions.get(piece.ns);
+      if (one && one.level > level && numberOf(piece, 0) <= one.last[piece.ns]!)
+        [level, wasProved] = [one.level, one.is_proved];
       writes += cutsOf(piece).length + 1;
     }
     const smallness = MOST_WRITES.filter((most) => writes <= most).length;
     const wasThere = work.some(({ entries }) => (entries[0]?.time ?? 0) <= lapse);
-    if (smallness < Math.min(level, MOST_WRITES.length) || level >= MOST_WRITES.length + LONE_DEATHS)
-      return "withhold";
+    const isKiller = wasProved && level >= MOST_WRITES.length + LONE_DEATHS;
+    if (isKiller || smallness < Math.min(level, MOST_WRITES.length)) return "withhold";
     if (level === 0 && !(wasThere && now <= lapse + WARY_MS)) return undefined;
     const last = Object.fromEntries(work.map((piece) => [piece.ns, numberOf(piece, -1)]));
-    return { op: "trying", worker, level: Math.max(level, smallness) + 1, last };
+    const is_proved = wasProved || (level > 0 && hasTaken);
+    return { op: "trying", worker, level: Math.max(level, smallness) + 1, is_proved, last };
   }
 }

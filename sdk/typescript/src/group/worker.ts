@@ -49,6 +49,8 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   private rejection: string | undefined;
   /** Whether the log names that batch as one that this worker is trying. */
   private isTrying = false;
+  /** Whether the caller has taken any data under this claim. */
+  private hasTaken = false;
   /** The bounds that surveys have found on the times of dropped data, and that are not in the log yet. */
   private readonly stamps = new Map<string, Stamp>();
   /** Its first claim's entry. */
@@ -96,7 +98,9 @@ export class Worker implements AsyncIterable<WorkerBatch> {
       for (let batch; (batch = await this.next());) {
         const cursors = [...batch.cursors];
         this.rejection = undefined;
+        const hasData = batch.entries.some(({ kind }) => kind === "data");
         yield batch;
+        this.hasTaken ||= hasData && this.rejection === undefined;
         if (this.rejection === undefined) await this.commit(cursors);
         else if (!this.sieve.holdsSpentNotice(this.reader.lastTry ?? Infinity))
           await this.sift(this.rejection);
@@ -123,7 +127,8 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   }
 
   private async sift(error: string): Promise<void> {
-    if (this.isTrying) await this.log.write({ op: "trying", worker: this.worker, level: 0, last: {} });
+    if (this.isTrying)
+      await this.log.write({ op: "trying", worker: this.worker, level: 0, is_proved: false, last: {} });
     const bad = this.sieve.reject();
     if (bad) await this.hold(bad, error);
   }
@@ -131,7 +136,9 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   /** Whether the batch in hand may be given, or has instead been halved or given up for the workers that it has ended. */
   private async isSafe(): Promise<boolean> {
     const [{ lastTry }, { log }] = [this.reader, this];
-    const care = lastTry ? log.deaths.care(this.worker, this.sieve.inHand, log.time) : undefined;
+    const care = lastTry
+      ? log.deaths.care(this.worker, this.sieve.inHand, log.time, this.hasTaken)
+      : undefined;
     this.isTrying = typeof care === "object";
     if (typeof care === "object") await log.write(care);
     if (care !== "withhold") return !this.options.isStopping;
@@ -171,7 +178,12 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   }
 
   private take(claim: Claim): WorkerBatch | undefined {
-    const pieces = this.sieve.next() ?? (this.sieve.push(this.takePieces()), this.sieve.next());
+    let pieces = this.sieve.next();
+    if (!pieces) {
+      const [read, { deaths }] = [this.takePieces(), this.log];
+      for (const is of [false, true]) this.sieve.push(read.filter(({ ns }) => deaths.isDire(ns) === is));
+      pieces = this.sieve.next();
+    }
     return (
       pieces && {
         entries: pieces.flatMap(({ entries }) => entries),
@@ -239,7 +251,7 @@ export class Worker implements AsyncIterable<WorkerBatch> {
   private async takeUp(claim: Claim): Promise<void> {
     this.unsaved.clear();
     this.stamps.clear();
-    this.sieve = new Sieve();
+    [this.sieve, this.hasTaken] = [new Sieve(), false];
     this.serving = { claim, at: this.claimedAt, isDone: false };
     const [own, shares] = [claim.shares.length > 0 && this.options.places, new Set(claim.shares)];
     const covers = (ns: string) => shares.has(shareOf(ns));

@@ -1,7 +1,7 @@
 //! Decides whether a sink's failure is an entry's fault, the same way for every sink.
 //!
 //! A failure that is no outage halves the batch. If it may as well be a fault of the set-up, such as a trigger's missing
-//! right, the entry only holds up its namespace. It is blamed once it fails again after the sink has taken other data.
+//! right, the entry only holds up its namespace. It is blamed once the sink has taken other data between two failures.
 
 use crate::commands::feed::{Feed, for_sinks};
 use anyhow::Result;
@@ -14,13 +14,23 @@ use std::collections::HashMap;
 #[error("{said}")]
 pub struct Rejection {
     pub said: String,
-    /// Whether the failure itself shows that the set-up is sound.
-    pub is_sure: bool,
+    pub doubt: Doubt,
+}
+
+/// What else may have caused it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// The failure is one by which sinks turn down an entry.
+    None,
+    /// It takes a proof that the sink works to blame the entry.
+    SetUp,
+    /// The sink ran out of time or memory, as it also does for a good entry that waits for a lock. No entry is blamed.
+    Load,
 }
 
 impl Rejection {
     pub fn sure(said: String) -> Self {
-        Self { said, is_sure: true }
+        Self { said, doubt: Doubt::None }
     }
 }
 
@@ -43,11 +53,13 @@ pub struct Blame {
     suspects: HashMap<NsId, Seq>,
     /// Whether the sink has taken data since the last of those first failed.
     is_sound: bool,
+    /// The error of the batch that is being halved, and its last entry in each namespace, until one entry is found.
+    halved: Option<(String, HashMap<NsId, Seq>)>,
 }
 
 impl Blame {
     pub fn new(sieves: bool) -> Self {
-        Self { sieves, suspects: HashMap::new(), is_sound: false }
+        Self { sieves, suspects: HashMap::new(), is_sound: false, halved: None }
     }
 
     /// Notes that the sink takes data at present.
@@ -57,14 +69,25 @@ impl Blame {
 
     /// The entry that a failure points to, if it takes a proof that the sink works to blame it.
     pub fn suspect<'a>(&mut self, batch: &'a AppBatch, taken: &Result<()>) -> Option<&'a Entry> {
-        let is_unsure = taken.as_ref().err()?.downcast_ref().is_some_and(|why: &Rejection| !why.is_sure);
-        let entry = batch.entries.first().filter(|_| is_unsure && size(batch) == 1)?;
-        (!self.is_proved_bad(entry)).then_some(entry)
+        let why =
+            taken.as_ref().err()?.downcast_ref().filter(|why: &&Rejection| why.doubt == Doubt::SetUp)?;
+        batch.entries.first().filter(|_| size(batch) == 1 && !self.is_proved_bad(batch, why))
     }
 
-    fn is_proved_bad(&mut self, entry: &Entry) -> bool {
-        self.is_sound &= self.suspects.insert(entry.write.body.ns, entry.seq) == Some(entry.seq);
-        self.is_sound
+    /// Takes in a failure that may be the set-up's. One that is news voids what the sink has taken before it.
+    fn is_proved_bad(&mut self, batch: &AppBatch, why: &Rejection) -> bool {
+        let lasts = HashMap::from_iter(batch.entries.iter().map(|entry| (entry.write.body.ns, entry.seq)));
+        let is_half = self.halved.as_ref().is_some_and(|(said, whole)| {
+            *said == why.said && lasts.iter().all(|(ns, last)| whole.get(ns) >= Some(last))
+        });
+        if let (Some(entry), 1) = (batch.entries.first(), size(batch)) {
+            let is_known = self.suspects.insert(entry.write.body.ns, entry.seq) == Some(entry.seq);
+            (self.is_sound, self.halved) = (self.is_sound && (is_known || is_half), None);
+            return self.is_sound;
+        } else if !is_half && !lasts.is_empty() {
+            (self.is_sound, self.halved) = (false, Some((why.said.clone(), lasts)));
+        }
+        false
     }
 
     /// Tells the worker how its sink has `taken` a batch. It returns a failure that is not for the worker to get past.
@@ -74,15 +97,17 @@ impl Blame {
             batch.cursors.iter().for_each(|cursor| _ = self.suspects.remove(&cursor.ns));
             return Ok(());
         };
-        let (Some(&Rejection { is_sure, .. }), is_lone) = (error.downcast_ref(), size(batch) <= 1) else {
+        // A smaller batch or a later try may pass where nothing is surely bad.
+        let Some(why) =
+            error.downcast_ref().filter(|why: &&Rejection| self.sieves || why.doubt != Doubt::None)
+        else {
             return Err(error);
         };
-        // A smaller batch or a later try may pass where nothing is bad.
-        if !self.sieves && is_sure {
-            return Err(error);
-        }
-        let is_sure =
-            is_sure || is_lone && batch.entries.first().is_some_and(|entry| self.is_proved_bad(entry));
+        let is_sure = match why.doubt {
+            Doubt::None => true,
+            Doubt::SetUp => self.is_proved_bad(batch, why),
+            Doubt::Load => false,
+        };
         feed.reject(&error, is_sure);
         Ok(())
     }

@@ -3,17 +3,20 @@
 //! After any doubt it leaves its group with the batch uncommitted, and connects and joins again. The new claim shuts
 //! out its own statement that may still be under way, and goes on from what is stored.
 
-use super::blame::{self, Blame, Rejection};
+use super::blame::{self, Blame, Doubt, Rejection};
 use super::postgres::{Database, Session};
 use crate::outage::{Outage, Patience};
 use crate::{commands::feed::Feed, exit::Exit, signals};
 use anyhow::{Result, anyhow};
 use keelway_client::{Access, AppBatch, Client, Group, Read, Turn};
 use keelway_format::{Entry, Seq};
+use std::time::{Duration, Instant};
 use tokio_util::sync::CancellationToken;
 
-/// So many entries on each side of a suspect are tried in its place, to show that the table takes any.
-const NEIGHBOURS: Seq = 4;
+/// So many entries after a suspect, and so many before it, may be tried in its place to show that the table takes any.
+const NEIGHBOURS: (Seq, Seq) = (64, 4);
+/// No further one on that side is tried after this time.
+const TRIALS_TIME: Duration = Duration::from_secs(1);
 /// Each batch that is booked lets the next be larger by one part in this many.
 const GROWTH: usize = 8;
 
@@ -26,13 +29,16 @@ struct Booking<'a> {
     blame: Blame,
     /// The most writes in one statement. A batch's size alone can break a time-out or a connection, so it halves then.
     most_writes: usize,
+    /// The last data that the table has taken, which is tried before the neighbours.
+    witness: Option<Entry>,
 }
 
 pub async fn run(client: &Client, group: Group, database: &Database) -> Result<Exit> {
     let (stop, blame) = (signals::defer()?, Blame::new(blame::sieves(&group)));
     let patience = &Patience::new(group.follow, database.timeout, stop.clone());
     let group = Group { own_places: true, ..group };
-    let mut booking = Booking { client, database, group, stop, patience, blame, most_writes: usize::MAX };
+    let mut booking =
+        Booking { client, database, group, stop, patience, blame, most_writes: usize::MAX, witness: None };
     let step = async || {
         let ended = booking.work().await;
         // Only the next try, with more patience, can show whether that was an outage.
@@ -105,31 +111,52 @@ impl Booking<'_> {
             self.blame.note_proof();
             booked = session.book(batch).await;
         }
+        if let (Ok(()), Some(last)) = (&booked, batch.entries.iter().rfind(|entry| is_data(entry))) {
+            self.witness = Some(last.clone());
+        }
         self.most_writes = match &booked {
             Ok(()) => self.most_writes.saturating_add(self.most_writes / GROWTH + 1),
-            Err(error) if error.downcast_ref().is_some_and(|why: &Rejection| why.is_sure) => self.most_writes,
+            Err(error) if error.downcast_ref().is_some_and(|why: &Rejection| why.doubt == Doubt::None) => {
+                self.most_writes
+            }
             Err(_) => blame::size(batch).div_ceil(2).max(1),
         };
         booked
     }
 
     /// Without this, a suspect would hold up the entries behind it until another namespace had data.
-    async fn takes_a_neighbour(&self, session: &mut Session<'_>, suspect: &Entry) -> Result<bool> {
+    async fn takes_a_neighbour(&mut self, session: &mut Session<'_>, suspect: &Entry) -> Result<bool> {
+        if let Some(witness) = &self.witness
+            && session.would_take(suspect, witness).await?
+        {
+            return Ok(true);
+        }
         let (first, last) = suspect.batch().map_or((suspect.seq, suspect.seq), |all| all.into_inner());
         let read = Read { access: Access::Key(self.group.key.clone()), ..Read::new(suspect.write.body.ns) };
-        for (from, to) in
-            [(last + 1, last + NEIGHBOURS), (first.saturating_sub(NEIGHBOURS).max(1), first - 1)]
+        'sides: for (from, to) in
+            [(last + 1, last + NEIGHBOURS.0), (first.saturating_sub(NEIGHBOURS.1).max(1), first - 1)]
         {
             // What cannot be read proves nothing.
             let Ok(mut reader) = self.client.read(read.clone().from(from).to(to)).await else { continue };
+            let mut spent = Duration::ZERO;
             while let Some(Ok(batch)) = reader.next_batch().await {
-                for other in batch.entries.iter().filter(|other| other.write.payload().is_some()) {
-                    if session.would_take(suspect, other).await? {
+                for other in batch.entries.into_iter().filter(is_data) {
+                    let began = Instant::now();
+                    if session.would_take(suspect, &other).await? {
+                        self.witness = Some(other);
                         return Ok(true);
+                    }
+                    spent += began.elapsed();
+                    if spent >= TRIALS_TIME {
+                        continue 'sides;
                     }
                 }
             }
         }
         Ok(false)
     }
+}
+
+fn is_data(entry: &Entry) -> bool {
+    entry.write.payload().is_some()
 }

@@ -248,9 +248,7 @@ impl Session<'_> {
         loop {
             let work = sql::book(&self.database.table, self.shares_table, &notices);
             let Err(error) = self.insert(claim, &work, &rows, cursors, told.as_deref()).await? else { break };
-            let (Some(said), fault @ (Fault::Row | Fault::Unclear)) =
-                (error.as_db_error(), Fault::of(&error))
-            else {
+            let (Some(said), Fault::Batch(doubt)) = (error.as_db_error(), Fault::of(&error)) else {
                 return Err(failure(error));
             };
             if *said.code() == SqlState::UNIQUE_VIOLATION {
@@ -268,6 +266,9 @@ impl Session<'_> {
                     );
                 }
             }
+            if *said.code() == SqlState::NOT_NULL_VIOLATION && self.is_unfilled(said).await? {
+                return Err(failure(error).context("nothing fills that column: give it a default"));
+            }
             // What also fails with no rows is not their fault.
             if super::blame::size(batch) <= 1
                 && let Err(bare) = self.insert(claim, &work, &[], &[], told.as_ref().map(|_| "[]")).await?
@@ -275,10 +276,7 @@ impl Session<'_> {
             {
                 return Err(failure(bare));
             }
-            bail!(Rejection {
-                said: format!("PostgreSQL: {}", said.message()),
-                is_sure: fault == Fault::Row
-            });
+            bail!(Rejection { said: format!("PostgreSQL: {}", said.message()), doubt });
         }
         self.known.extend(cursors.iter().map(|cursor| (cursor.ns.to_string(), cursor.to_string())));
         self.last_moved = cursors.first().map(|cursor| cursor.ns.to_string());
@@ -329,6 +327,12 @@ impl Session<'_> {
     async fn is_of_the_key(&self, error: &DbError) -> Result<bool> {
         let (table, schema, index) = (&self.database.table, error.schema(), error.constraint());
         self.is(IS_KEY, &[(table, Type::TEXT), (&schema, Type::TEXT), (&index, Type::TEXT)]).await
+    }
+
+    /// Whether the column that lacks a value would lack it in any row.
+    async fn is_unfilled(&self, error: &DbError) -> Result<bool> {
+        let names = [Some(self.database.table.as_str()), error.schema(), error.table(), error.column()];
+        self.is(sql::IS_UNFILLED, &names.each_ref().map(|name| (name as _, Type::TEXT))).await
     }
 
     /// Whether the table would take the payload of `other` in the place of `entry`. Nothing is booked.

@@ -86,8 +86,7 @@ async fn keep(proxy: Arc<Proxy>, id: String, slot: Arc<Slot>, lease: Duration) {
         match in_hand {
             // The call that said `done` may have ended before it asked for the next turn.
             None => drop(worker.finish().await),
-            Some(_) if slot.must_leave.is_cancelled() => worker.leave().await,
-            Some(_) => worker.abandon().await,
+            Some(_) => worker.leave().await,
         }
     }
     proxy.workers.all().remove(&id);

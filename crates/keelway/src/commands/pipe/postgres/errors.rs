@@ -1,5 +1,6 @@
 //! Sorts PostgreSQL's errors. Only the outages must be listed whole: any other error of a batch halves it.
 
+use crate::commands::pipe::blame::Doubt;
 use crate::outage::Outage;
 use anyhow::anyhow;
 use std::{error::Error as _, fmt::Display, io};
@@ -20,16 +21,15 @@ const POOLERS_OUTAGES: [&str; 6] = [
 ];
 /// A statement has run out of time, memory or temporary files. Where it has no rows to blame, that is an outage.
 const STRAINS: [&str; 3] = ["57014", "53200", "53400"];
-/// A missing table, column, function or right, a sequence that is used up, and faults of the server or a foreign table.
-const OF_THE_SET_UP: [&str; 11] = ["42", "0A", "28", "3D", "3F", "2200H", "55", "F0", "HV", "XX", "08P01"];
+/// A bad value, a constraint, and a value that is too large. Only a used-up sequence among them is never a row's fault.
+const OF_A_ROW: [&str; 3] = ["22", "23", "54"];
+const USED_UP: &str = "2200H";
 
 /// Whose fault it is that a statement with rows has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Outage,
-    Row,
-    /// A row can cause it, but it is more often the set-up's or the batch's size.
-    Unclear,
+    Batch(Doubt),
     /// The worker and the server cannot work together, as with a bad certificate.
     Connection,
 }
@@ -44,16 +44,15 @@ impl Fault {
         };
         let is_poolers =
             is_in(said, &["08P01"]) && POOLERS_OUTAGES.iter().any(|words| said.message().contains(words));
-        // Only the context shows that a statement ran out of time as it waited for another's row.
-        let was_blocked = is_in(said, &STRAINS) && said.where_().is_some_and(|at| at.starts_with("while "));
         match said.routine() {
-            _ if is_in(said, &OUTAGES) || is_poolers || was_blocked => Self::Outage,
+            _ if is_in(said, &OUTAGES) || is_poolers => Self::Outage,
             // A trigger may choose any code for its exception.
-            Some("exec_stmt_raise") => Self::Row,
+            Some("exec_stmt_raise") => Self::Batch(Doubt::None),
             // A missing partition has the code of a broken check.
-            Some("ExecFindPartition") => Self::Unclear,
-            _ if is_in(said, &STRAINS) || is_in(said, &OF_THE_SET_UP) => Self::Unclear,
-            _ => Self::Row,
+            Some("ExecFindPartition") => Self::Batch(Doubt::SetUp),
+            _ if is_in(said, &OF_A_ROW) && !is_in(said, &[USED_UP]) => Self::Batch(Doubt::None),
+            _ if is_in(said, &STRAINS) => Self::Batch(Doubt::Load),
+            _ => Self::Batch(Doubt::SetUp),
         }
     }
 }
