@@ -23,17 +23,15 @@ def test_a_worker_gets_past_a_letters_notice_that_it_keeps_rejecting(
     assert [letter["seq"] for letter in letters(network, dead)] == [2]
 
 
-@pytest.mark.parametrize("dev_flags", [["--nodes", "6", "--members", "3"]], ids=["six nodes"])
 def test_a_worker_starts_while_its_dead_letter_namespace_is_down(network: Network, connect: Connect) -> None:
-    [lot], [made] = create_lots(network, 1), network.cli("ns", "create", "dead", "--own-committee")
-    dead, near = made["ns"], network.cli("ns", "show", lot)[0]
-    while network.cli("ns", "show", dead)[0]["committee"] == near["committee"]:
+    [lot], dead = create_lots(network, 1), network.cli("ns", "create", "dead", "--own-committee")[0]["ns"]
+    network.cli("ns", "set", dead, "--members", "3")
+    while len(members := network.cli("ns", "show", dead)[0]["members"]) != 3:
         time.sleep(0.1)
-    far = {node["name"]: node["url"] for node in network.nodes() if node["name"] not in near["members"]}
-    configs = ",".join(map(str, network.home.glob("dev/*/node.toml")))
-    network.cli("ns", "move", dead, "--to", ",".join(far), "--config", configs)
-    network.kill(*far.values())
-    client = connect([url for url in network.urls if url not in far.values()])
+    # The committees of five outlast that.
+    killed = [node["url"] for node in network.nodes() if node["name"] in members[:2]]
+    network.kill(*killed)
+    client = connect([url for url in network.urls if url not in killed])
     assert work(client, client.create("house"), dead_letter=dead)["entries"] == [f"{lot}:1"]
 
 
