@@ -1,4 +1,4 @@
-//! What a run does, as its file states it. `docs/benchmarks.md` explains each key.
+//! What a run does, as its file states it. `workloads/README.md` explains each key.
 //!
 //! Times are seconds from the end of the warm-up. Sections refer to each other by name, and
 //! [`Workload::validate`] has checked that every name exists.
