@@ -46,6 +46,7 @@ fn restores_that_have_failed_pass() {
         143_002_486,
         143_002_567,
         143_002_753,
+        1_330_000_011,
     ] {
         run_restores(seed, Detail::Nothing).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
     }

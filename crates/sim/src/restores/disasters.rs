@@ -197,6 +197,7 @@ impl Run {
                 Fate::Copy(_) | Fate::Image(_) => _ = self.restored.insert(node),
                 Fate::Away { .. } | Fate::NewKey => {}
             }
+            self.revivals.once_restored.extend(self.restored.get(&node));
             self.renewed.extend((*fate == Fate::NewDisk).then_some(node));
             match *fate {
                 Fate::NewDisk => self.world.wipe(node),

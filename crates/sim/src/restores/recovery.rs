@@ -211,11 +211,7 @@ impl Run {
                 return Ok(());
             }
             let mut replace = if is_forced { self.stalled() } else { Vec::new() };
-            let mut unsound = if is_forced { self.unsound() } else { self.outage.lost() };
-            // A node that was put back while it had no seat is still a copy in the next that it gets, until it rejoins.
-            unsound.extend(
-                (0..NODES).filter(|node| replicas_of(&self.world, *node).iter().any(|one| one.copied)),
-            );
+            let unsound = if is_forced { self.unsound() } else { self.harmed() };
             replace.retain(|prefix| !self.seats.living[prefix].survives(&unsound));
             if is_forced && (replace.is_empty() || !self.awaits_vouches()) {
                 break;
@@ -304,7 +300,17 @@ impl Run {
     /// The nodes that a stalled committee cannot count on. If it waits for a vouch, that includes all who may get none.
     fn unsound(&self) -> Nodes {
         let unvouched = self.restored.iter().filter(|_| self.awaits_vouches());
-        self.outage.lost().into_iter().chain(unvouched.copied()).collect()
+        self.harmed().into_iter().chain(unvouched.copied()).collect()
+    }
+
+    /// The nodes that are lost, and the copies that had no seat to rejoin and have since got one that they cannot.
+    fn harmed(&self) -> Nodes {
+        let awaits_rejoin = |node: &&usize| replicas_of(&self.world, **node).iter().any(|one| one.copied);
+        self.outage
+            .lost()
+            .into_iter()
+            .chain(self.revivals.once_restored.iter().filter(awaits_rejoin).copied())
+            .collect()
     }
 
     fn awaits_vouches(&self) -> bool {

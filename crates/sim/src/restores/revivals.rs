@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Revivals {
+    /// The nodes that have ever had a disk put back.
+    pub once_restored: Nodes,
     /// The nodes that were put back, count as sound, and have yet to learn of some move.
     unaware: BTreeMap<usize, Fate>,
     /// The former members whom nothing is promised to stop, each with the generation that had replaced theirs.
