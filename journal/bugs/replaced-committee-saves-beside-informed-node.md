@@ -24,4 +24,7 @@ A start asked only its peers, and so passed over a `join` node that was listed a
 A start also passed over a node that had since replaced its key, as restore 930017325 showed: the dial found another key, and failed. Until its first round is over, a node now introduces itself to whichever key it finds at a peer's address. A decree proves itself, so that key need not be known.
 The test is `a_lost_majority_that_restarts_asks_a_node_that_has_a_new_key`, and the script is `start-ignores-new-key`.
 
+The third case had an attempt. A start that waits without end for a decree which a peer has named passes that test. But one peer that names an era which does not exist then keeps every starting node from signing, and `a_peer_that_names_a_decree_which_nobody_has_holds_up_a_start_for_under_a_minute` fails.
+A short header that the stewards sign would prove the rumour. But most decrees are hardly longer than that header and its rotations, and a peer that cannot deliver the one in 30 s cannot deliver the other.
+
 No wait closes every case. A start cannot tell a slow link to an informed node from a dead node, and a committee must restart while the rest of the network is down. So the random restores allow no stray delay, of up to ten seconds, on the one link that a returning majority has.
