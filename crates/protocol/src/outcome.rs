@@ -70,12 +70,19 @@ pub struct Written {
     pub receipt: Option<HeldReceipt>,
     /// Its batch's ID and its place there, if an ordered writer gathered it.
     pub gathered: Option<GatheredId>,
+    /// The era of the policy that shows it as saved, if it was found there and not sent.
+    pub found_in: Era,
 }
 
 impl Written {
     /// An outcome with no write and no receipt.
     pub fn bare(outcome: Outcome) -> Self {
-        Self { outcome, write: None, receipt: None, gathered: None }
+        Self { outcome, write: None, receipt: None, gathered: None, found_in: 0 }
+    }
+
+    /// The outcome of a change that a policy of this era has already, as entry `seq`.
+    pub fn found(seq: Seq, era: Era) -> Self {
+        Self { found_in: era, ..Self::bare(Outcome::Saved(seq)) }
     }
 
     /// What [`crate::Draft::id`] takes to retry this write, in any client.
@@ -95,9 +102,9 @@ impl Written {
         (matches!(receipt.item.verdict, Verdict::Saved(_)) == self.saved().is_ok()).then_some(receipt)
     }
 
-    /// The era of its receipt. It is 0 unless a committee of a recovered namespace has judged the write.
+    /// The era of its receipt, or of the policy in which it was found. It is 0 unless the namespace has been recovered.
     pub fn era(&self) -> Era {
-        self.receipt.as_ref().map_or(0, |receipt| receipt.certificate().statement.era())
+        self.receipt.as_ref().map_or(self.found_in, |receipt| receipt.certificate().statement.era())
     }
 
     /// The entry with its era, if a receipt shows the write as saved.

@@ -622,7 +622,7 @@ impl Writes {
         self.room.leave(tag, bytes);
         Some((
             callers,
-            Written { outcome, write: signed.map(|(write, _)| write), receipt, gathered: None },
+            Written { write: signed.map(|(write, _)| write), receipt, ..Written::bare(outcome) },
             writer,
         ))
     }

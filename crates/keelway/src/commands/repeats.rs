@@ -159,7 +159,7 @@ impl Asked<'_> {
                 }
             }
             if unset.is_empty() {
-                return Ok(Written::bare(Outcome::Saved(last)));
+                return Ok(Written::found(last, keelway_log::Eras::of(&entries).last()));
             }
             // Data can take any name.
             let is_name_free = !matches!(written.outcome, Outcome::Refused(Refusal::Conflict { at })
