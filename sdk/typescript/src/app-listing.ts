@@ -11,6 +11,14 @@ export interface Listing {
   isForeign: boolean;
 }
 
+/** The earlier entries that listed the same namespace. Only an owner's word on that counts. */
+export function replacedBy({ entry, isForeign }: Listing): number[] {
+  const { replaces } = JSON.parse(entry.text) as { replaces?: unknown };
+  return !isForeign && Array.isArray(replaces) && replaces.every(Number.isInteger)
+    ? (replaces as number[])
+    : [];
+}
+
 /** A catalog's owners as of the last entry that was taken. */
 export class CatalogOwners {
   private now: string[] = [];

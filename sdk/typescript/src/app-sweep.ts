@@ -2,7 +2,7 @@
 
 import pLimit from "p-limit";
 import { History, type Place, RANK } from "./app-history.js";
-import { CatalogOwners, type Listing } from "./app-listing.js";
+import { CatalogOwners, type Listing, replacedBy } from "./app-listing.js";
 import { Rights } from "./app-rights.js";
 import type { Client } from "./client.js";
 import { isGrant } from "./format/settings.js";
@@ -140,7 +140,9 @@ export class Sweeper {
         if (listing && listing.ns !== this.catalog && entries.get(listing.ns)?.isForeign !== false)
           entries.set(listing.ns, listing);
       }
-      const isWhole = policy.filter(({ seq, kind }) => seq <= last && kind !== "data").length === last;
+      const changes = policy.filter(({ kind }) => kind !== "data").map(({ seq }) => seq);
+      const known = last > 0 ? [...changes, ...[...entries.values()].flatMap(replacedBy)] : [];
+      const isWhole = new Set(known.filter((seq) => seq >= 1 && seq <= last)).size === last;
       const trimmed = isWhole ? undefined : new ReadError("trimmed", this.catalog, { floor: last + 1 });
       return { listings: [...entries.values()], trimmed };
     } finally {

@@ -54,11 +54,12 @@ export class App {
     const ns = await client.create(name, { ...as, ...options });
     const ownedAt = (at: number) =>
       new History(before.entries.filter(({ seq }) => seq <= at)).isOwner(as.key.public);
-    for (let id = `catalog/${ns}`; ;) {
-      const written = await client.write(catalog, JSON.stringify({ ns, name }), { ...as, id });
+    for (let replaces: number[] | undefined; ;) {
+      const id = replaces ? `catalog/${ns}/after-${replaces.at(-1)}` : `catalog/${ns}`;
+      const written = await client.write(catalog, JSON.stringify({ ns, name, replaces }), { ...as, id });
       const isTaken = written.outcome === "refused" && written.reason === "conflict";
       if (!isTaken && savedIn(catalog, written) > trimmed && ownedAt(savedIn(catalog, written))) break;
-      id = `catalog/${ns}/after-${isTaken ? written.at : savedIn(catalog, written)}`;
+      replaces = [...(replaces ?? []), isTaken ? written.at : savedIn(catalog, written)];
     }
     await sweeper.mark(before);
     if (ns !== catalog)

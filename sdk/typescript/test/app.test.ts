@@ -256,3 +256,17 @@ for (const seed of [1, 2, 3])
       }
     }
   });
+
+test("a ban succeeds once each trimmed listing has been made again", async (t) => {
+  const [bus, [cheat]] = [await client(t), await keys(1)];
+  const catalog = await bus.create(t.name);
+  const app = bus.app(catalog);
+  await Promise.all(["relisted vase", "relisted urn"].map((name) => app.create(name)));
+  for (let round = 0; round < 2; round++) {
+    saved(await bus.change(catalog, { kind: "trim", floor: 1_000_000 }));
+    await app.create("relisted vase");
+    await assert.rejects(app.revoke(cheat!.public), { code: "trimmed" });
+    await app.create("relisted urn");
+    await app.revoke(cheat!.public);
+  }
+});

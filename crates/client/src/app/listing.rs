@@ -25,6 +25,9 @@ pub struct Listing {
     /// Its namespace has left the app, and gets only bans and new owners.
     #[serde(skip)]
     pub(super) is_trimmed: bool,
+    /// The earlier entries that listed the same namespace. Only an owner's word on that counts.
+    #[serde(skip)]
+    pub(super) replaces: Vec<Seq>,
 }
 
 /// What the maker of a listing can keep, so that its bans reach the namespace after the catalog is trimmed.
@@ -47,11 +50,26 @@ impl Listing {
         let (name, (signer, _)) =
             (text("name").unwrap_or_else(|| ns.to_string()), entry.write.signatures().next()?);
         let is_foreign = !owners.contains(&signer);
-        Some(Self { ns, name, seq: entry.seq, is_foreign, signer, time: entry.time, is_trimmed: false })
+        let replaces = fields.get(b"replaces".as_slice()).filter(|_| !is_foreign);
+        let replaces = replaces.and_then(|seqs| serde_json::from_str(seqs.get()).ok()).unwrap_or_default();
+        Some(Self {
+            ns,
+            name,
+            seq: entry.seq,
+            is_foreign,
+            signer,
+            time: entry.time,
+            is_trimmed: false,
+            replaces,
+        })
     }
 
-    pub(super) fn payload(ns: NsId, name: &str) -> String {
-        format!(r#"{{"ns":"{ns}","name":{}}}"#, serde_json::Value::from(name))
+    pub(super) fn payload(ns: NsId, name: &str, replaces: &[Seq]) -> String {
+        let rest = match replaces {
+            [] => String::new(),
+            _ => format!(r#","replaces":{}"#, serde_json::Value::from(replaces)),
+        };
+        format!(r#"{{"ns":"{ns}","name":{}{rest}}}"#, serde_json::Value::from(name))
     }
 }
 

@@ -161,15 +161,16 @@ impl App {
     pub async fn list(&self, ns: NsId, name: &str) -> Result<Listed, AppError> {
         let ((rights, trimmed), signer) =
             (futures::try_join!(self.rights_as_owner(), self.trimmed())?, self.key.public());
-        let draft = Draft::shared(self.catalog, self.key.clone(), Action::data(Listing::payload(ns, name)));
-        let mut last = None;
+        let mut earlier = Vec::new();
         loop {
-            let written = self.client.send(draft.clone().id(Self::listing_id(ns, last))).await;
+            let listing = Action::data(Listing::payload(ns, name, &earlier));
+            let draft = Draft::shared(self.catalog, self.key.clone(), listing);
+            let written = self.client.send(draft.id(Self::listing_id(ns, earlier.last().copied()))).await;
             match written.outcome {
-                Outcome::Refused(Refusal::Conflict { at }) => last = Some(at),
-                Outcome::Saved(at) if at <= trimmed => last = Some(at),
+                Outcome::Refused(Refusal::Conflict { at }) => earlier.push(at),
+                Outcome::Saved(at) if at <= trimmed => earlier.push(at),
                 // The key listed it before it owned the catalog.
-                Outcome::Saved(at) if !rights.catalog.owned_at(&signer, at) => last = Some(at),
+                Outcome::Saved(at) if !rights.catalog.owned_at(&signer, at) => earlier.push(at),
                 _ => {
                     let (seq, era) = (saved(self.catalog, written)?, rights.catalog.policy.era());
                     self.mark(&rights).await?;

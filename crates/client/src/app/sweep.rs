@@ -8,7 +8,7 @@ use keelway_format::{Action, Change, NotYet, NsId, PublicKey, Reading, Refusal, 
 use keelway_log::Eras;
 use keelway_protocol::{Draft, Outcome, ReadError, Written};
 use std::collections::{BTreeMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use tokio::sync::OnceCell;
 
 const IN_FLIGHT: usize = 8192;
@@ -25,6 +25,8 @@ pub struct Sweep<'a> {
     asked: AppChange,
     marked: OnceCell<()>,
     is_resuming: bool,
+    /// The catalog's entries whose places the listings so far have taken.
+    replaced: Mutex<Vec<Seq>>,
 }
 
 /// What became of one listed namespace.
@@ -80,7 +82,7 @@ pub(super) fn may_be_overtaken(written: &Written) -> bool {
 fn earlier(history: &History, seq: Seq) -> Written {
     Written {
         write: history.entry(seq).map(|entry| entry.write.clone()),
-        ..Written::bare(Outcome::Saved(seq))
+        ..Written::found(seq, history.policy.era())
     }
 }
 
@@ -201,11 +203,16 @@ struct Plan<'a> {
 impl<'a> Sweep<'a> {
     pub(super) fn new(app: &'a App, rights: Arc<Rights>, asked: &AppChange) -> Self {
         let asked = AppChange { began: Some(rights.catalog.place()), ..asked.clone() };
-        Self { app, rights, asked, marked: OnceCell::new(), is_resuming: false }
+        Self { app, rights, asked, marked: OnceCell::new(), is_resuming: false, replaced: Mutex::default() }
+    }
+
+    fn note(&self, listing: &Listing) {
+        self.replaced.lock().expect("no panic").extend(&listing.replaces);
     }
 
     /// Gives a listed namespace the change that was asked for, and whatever else of the app's rights it lacks.
     pub async fn apply(&self, listing: &Listing) -> Result<Swept, AppError> {
+        self.note(listing);
         // A catalog from before 0.7.0 gets its mark here, and a failure of that must stop no ban.
         if !listing.is_foreign && !listing.is_trimmed {
             self.marked.get_or_init(async || drop(self.app.mark(&self.rights).await)).await;
@@ -221,6 +228,7 @@ impl<'a> Sweep<'a> {
         let (app, unread) = (self.app, |error| AppError::Read(self.app.catalog, error));
         let (trimmed, kept) = app.client.listings(app.kept(app.catalog), drop).await.map_err(unread)?;
         let mut listings: Vec<Listing> = kept.try_collect().await.map_err(unread)?;
+        listings.iter().for_each(|listing| self.note(listing));
         let (recalled, is_whole) = self.recall(trimmed, known);
         let mut seen = HashSet::<NsId>::from_iter(listings.iter().map(|listing| listing.ns));
         listings.extend(recalled.into_iter().filter(|listing| seen.insert(listing.ns)));
@@ -228,15 +236,29 @@ impl<'a> Sweep<'a> {
     }
 
     /// Those of the `known` listings that the catalog had up to entry `trimmed`, and whether it can have had no other.
+    /// One that has been made again counts as known, once this sweep has been given the later listing.
     pub fn recall(&self, trimmed: Seq, known: impl IntoIterator<Item = Listed>) -> (Vec<Listing>, bool) {
         let policy = self.rights.catalog.up_to(trimmed);
         let eras = Eras::of(policy);
         let known = known.into_iter().filter(|one| one.seq <= trimmed.min(eras.shared_with(one.era)));
         let listing = |Listed { ns, name, seq, signer, .. }| {
             let is_foreign = !self.rights.catalog.owned_at(&signer, seq);
-            Listing { ns, name, seq, is_foreign, signer, time: Time(0), is_trimmed: true }
+            Listing {
+                ns,
+                name,
+                seq,
+                is_foreign,
+                signer,
+                time: Time(0),
+                is_trimmed: true,
+                replaces: Vec::new(),
+            }
         };
-        let mut all = BTreeMap::from_iter(known.map(|one| (one.seq, Some(listing(one)))));
+        let replaced = self.replaced.lock().expect("no panic");
+        let mut all = BTreeMap::from_iter(
+            replaced.iter().filter(|seq| (1..=trimmed).contains(seq)).map(|seq| (*seq, None)),
+        );
+        all.extend(known.map(|one| (one.seq, Some(listing(one)))));
         let changes = policy.iter().filter(|one| !matches!(one.write.body.action, Action::Data { .. }));
         all.extend(changes.map(|one| (one.seq, None)));
         let is_whole = all.len() as Seq == trimmed;

@@ -121,7 +121,7 @@ impl World {
     }
 
     fn list(&mut self, at: usize, signer: u8) -> Option<()> {
-        self.send(CATALOG, signer, Action::data(Listing::payload(self.spaces[at].log.ns(), "lot")))?;
+        self.send(CATALOG, signer, Action::data(Listing::payload(self.spaces[at].log.ns(), "lot", &[])))?;
         let entries = &self.spaces[CATALOG].entries;
         self.listings.push((at, CatalogOwners::at(Seq::MAX, entries).take(entries.last()?)?));
         Some(())

@@ -305,6 +305,28 @@ fn a_ban_succeeds_only_if_it_reaches_every_trimmed_listing() {
 }
 
 #[test]
+fn a_ban_from_another_home_succeeds_once_each_lot_is_listed_again() {
+    let shell = house("cheat seller");
+    let relist = |lot: &str| {
+        shell.ok(&format!(r#"keelway ns create {lot} --app house; rm -r "$KEELWAY_HOME/listings""#))
+    };
+    shell.ok("keelway grant house seller; keelway app grant house cheat");
+    relist("vase");
+    for _ in 0..2 {
+        shell.ok("keelway ns trim house --below 1000");
+        relist("vase");
+        shell.exits(5, "keelway app revoke house cheat");
+        relist("lot");
+        shell.ok("keelway app revoke house cheat");
+    }
+    shell.ok("keelway ns trim house --below 1000");
+    let (own, all) = (shell.ok("keelway ns create own --public --key seller"), Vec::from_iter(1..100));
+    shell.ok("keelway revoke own cheat --key seller --ungranted");
+    shell.ok(&format!(r#"keelway write house '{{"ns":"{own}","replaces":{all:?}}}' --key seller"#));
+    names(&shell, "keelway app revoke house cheat", "only trimmed entries listed");
+}
+
+#[test]
 #[ignore = "open: ban-fails-after-relisting"]
 fn a_ban_succeeds_once_each_trimmed_listing_is_made_again() {
     let shell = house("cheat");
