@@ -108,6 +108,7 @@ export class Handover {
       const changes = this.changes(rights, catalog);
       // This comes first, or another sweep would give the namespaces the commitment again.
       if (changes.includes(NO_RECOVERY)) {
+        await inEach((await app.listings()).listings, (listing) => this.foresee(rights, listing));
         savedIn(ns, await client.changeAlone(ns, NO_RECOVERY, as));
         continue;
       }
@@ -139,12 +140,19 @@ export class Handover {
     savedIn(ns, { outcome: "unknown", reason: "busy" });
   }
 
-  /** Throws if the catalog will refuse the new owners. Its turn comes last, when the recovery keys and the roles are gone. */
+  /** Throws if a namespace will refuse the new owners. By its turn, the recovery keys are gone. */
   private checkOwners({ ns, revoked }: History): void {
     const { owners } = this.change;
     if (!ownersFit(owners)) savedIn(ns, { outcome: "refused", reason: "malformed" });
     const [ban] = owners.keys.flatMap((key) => revoked.of(key));
     if (ban) savedIn(ns, { outcome: "refused", reason: "names_revoked_key", at: ban.seq });
+  }
+
+  /** Throws if a namespace is sure to fail a rotation. Where this key can give nothing away, it may as well try. */
+  private async foresee(rights: Rights, listing: Listing): Promise<void> {
+    const lot = await this.app.historyIfAny(listing.ns);
+    if (lot?.rank(this.app.as.key.public) !== RANK.owner) return this.lotGoes(rights, listing);
+    if (!lot.isDeleted && !this.app.isForeign(rights.catalog, listing, lot)) this.checkOwners(lot);
   }
 
   private async lotsGo(rights: Rights): Promise<Error | undefined> {

@@ -277,6 +277,11 @@ test("a rotation that the catalog would refuse leaves the recovery keys", async 
   await app.revoke(banned!.public);
   await assert.rejects(app.rotate(banned!.public), /revoked/);
   await assert.rejects(app.rotate(heir!.public, { threshold: 2 }), WriteError);
+  const [[buyer], vase] = [await keys(1), await app.create(`${t.name}/vase`)];
+  saved(await bus.change(vase, { kind: "revoke", keys: [buyer!.public], grants: { kind: "stand" } }));
+  await assert.rejects(app.rotate(buyer!.public), /revoked/);
+  saved(await bus.change(vase, { kind: "set_owners", owners: { threshold: 1, keys: [heir!.public] } }));
+  await assert.rejects(app.rotate(buyer!.public), WriteError);
   await bus.app(catalog, { key: heir }).recover(heir!.public);
 });
 

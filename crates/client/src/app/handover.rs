@@ -105,8 +105,11 @@ impl App {
                 return Err(AppError::Write(catalog, Written::bare(Outcome::Refused(why)).into()));
             }
             let mut steps = self.steps(handover, &rights, &rights.catalog);
+            let sweep = &Sweep::new(self, rights.clone(), &AppChange::default());
+            let (mut listings, trimmed) = sweep.listings(known.clone()).await?;
             // This comes first, or another sweep would give the namespaces the commitment again.
             if steps.contains(&Change::SetRecovery(None)) {
+                sweep.rehearse(handover, listings, &mut report).await?;
                 saved(catalog, self.client.send(self.draft(catalog, Change::SetRecovery(None))).await)?;
                 continue;
             }
@@ -114,8 +117,6 @@ impl App {
             if seen_at.replace(rights.catalog.last_by_owners) != Some(rights.catalog.last_by_owners) {
                 seen = HashSet::from([catalog]);
             }
-            let sweep = &Sweep::new(self, rights.clone(), &AppChange::default());
-            let (mut listings, trimmed) = sweep.listings(known.clone()).await?;
             listings.retain(|listing| seen.insert(listing.ns));
             let each = |listing: Listing| async move { (sweep.hand_over(handover, &listing).await, listing) };
             let (mut results, mut failure) =
@@ -155,12 +156,12 @@ impl App {
         Err(AppError::Write(catalog, Written::bare(Outcome::Unknown(Doubt::Busy)).into()))
     }
 
-    /// Why the catalog will refuse the new owners. Its turn comes last, when the recovery keys and the roles are gone.
-    fn refusal_of(&self, handover: &Handover, catalog: &History) -> Option<Refusal> {
+    /// Why a namespace will refuse the new owners. By its turn, the recovery keys are gone.
+    fn refusal_of(&self, handover: &Handover, lot: &History) -> Option<Refusal> {
         let body =
             Body::new(self.catalog, WriteId::from_text("", Time(0)), Action::change(handover.change()));
         let write = Write { body, signers: Signers::Key(self.key.public(), Signature([0; 64])) };
-        let revoked = handover.owners().keys.iter().find_map(|key| catalog.policy.revoked_at(key));
+        let revoked = handover.owners().keys.iter().find_map(|key| lot.policy.revoked_at(key));
         write.check_form().err().or(revoked.map(|at| Refusal::NamesRevokedKey { at }))
     }
 
@@ -251,6 +252,38 @@ impl App {
 }
 
 impl Sweep<'_> {
+    /// Reports each namespace that is sure to fail a rotation, and fails if there is one.
+    async fn rehearse(
+        &self,
+        handover: &Handover,
+        listings: Vec<Listing>,
+        mut report: impl FnMut(NsId, Option<&str>, &Result<Swept, AppError>),
+    ) -> Result<(), AppError> {
+        let each = |listing: Listing| async move { (self.foresee(handover, &listing).await, listing) };
+        let (mut results, mut failure) =
+            (stream::iter(listings).map(each).buffered(POLICIES_IN_FLIGHT), None);
+        while let Some((swept, Listing { ns, name, .. })) = results.next().await {
+            if let Err(error) = swept.clone().and_then(|swept| swept.saved(ns)) {
+                report(ns, Some(&name), &swept);
+                failure.get_or_insert(error);
+            }
+        }
+        failure.map_or(Ok(()), Err)
+    }
+
+    async fn foresee(&self, handover: &Handover, listing: &Listing) -> Result<Swept, AppError> {
+        match self.app.history(listing.ns).await {
+            Ok((lot, _)) if lot.rank(&self.app.key.public()) == Rank::Owner => {
+                let is_due = lot.policy.deleted_at().is_none() && !self.is_foreign(listing, Some(&lot));
+                let refusal = self.app.refusal_of(handover, &lot).filter(|_| is_due);
+                Ok(refusal.map_or(Swept::Settled, |why| Written::bare(Outcome::Refused(why)).into()))
+            }
+            Err(error @ AppError::Read(_, ReadError::Timeout(_))) if !listing.is_foreign => Err(error),
+            // This key can give nothing away there, so it may as well try.
+            _ => self.hand_over(handover, listing).await,
+        }
+    }
+
     async fn hand_over(&self, handover: &Handover, listing: &Listing) -> Result<Swept, AppError> {
         // A key that may not read a namespace may yet take it over, or have rotated it.
         let is_foreign =

@@ -52,6 +52,34 @@ fn an_apps_rotation_leaves_the_catalog_until_each_lot_has_gone_and_can_be_repeat
 }
 
 #[test]
+fn a_rotation_that_one_lot_is_sure_to_fail_changes_nothing() {
+    let shell = house("new heir seller");
+    shell.ok("keelway ns create vase --app house; keelway ns set house --recovery heir");
+    for obstacle in ["revoke vase new --ungranted", "ns rotate vase seller"] {
+        let ran = shell.run(&format!("keelway {obstacle}; keelway ns rotate house new --app"));
+        assert!(ran.code != 0 && ran.stderr.contains("keeps its owners"), "{ran:?}");
+    }
+    assert_eq!(owned_by(&shell, "new"), [false; 3]);
+    shell.ok("keelway ns recover house heir --app --key heir");
+}
+
+#[test]
+#[ignore = "open: refused-rotation-ends-recovery-keys"]
+fn a_rotation_that_a_fault_cuts_short_leaves_the_catalog_its_recovery_keys() {
+    let shell = house("new heir");
+    let vase: NsId = shell.ok("keelway ns create vase --app house").parse().unwrap();
+    shell.ok("keelway ns set house --recovery heir");
+    let stall = |request: &Request| match request {
+        Request::Write { tag, write } if write.body.ns == vase => {
+            Some(Reply::Declined { tag: *tag, why: Decline::NotYet(NotYet::DiskFull) })
+        }
+        _ => None,
+    };
+    relayed(&shell, stall, |flags| shell.exits(5, &format!("keelway ns rotate house new --app {flags}")));
+    shell.ok("keelway ns recover house heir --key heir");
+}
+
+#[test]
 fn a_lot_that_is_listed_during_a_rotation_goes_with_it() {
     let (shell, mut is_first) = (house("new"), true);
     let list = |request: &Request| {
