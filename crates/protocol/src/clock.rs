@@ -6,6 +6,7 @@
 //! on by the monotonic clock.
 
 use crate::api::Now;
+use keelway_format::wire::Query;
 use keelway_format::{NsId, Prefix, PrefixMap, Time, challenge, limits};
 use keelway_marks::mark;
 use std::time::Duration;
@@ -17,6 +18,12 @@ const BELIEVED_AHEAD_MS: u64 = 5_000;
 const TOKEN_LIFETIME_MS: u64 = 600_000;
 /// Expiries are rounded down to this, so that a node sees one token many times and checks it once.
 const TOKEN_STEP_MS: u64 = 60_000;
+/// Whoever carries a follow of a private namespace can keep it up until its token expires, so that is soon.
+const FOLLOW_LIFETIME_MS: u64 = 60_000;
+/// A client with very many open queries gives each follow so long for each, which bounds its renewals a second.
+const FOLLOW_LIFETIME_EACH_MS: u64 = 100;
+/// It is short, so that a crowd's renewals are spread.
+const FOLLOW_STEP_MS: u64 = 1000;
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -97,13 +104,20 @@ impl Clock {
             && self.certified.time(now, ns).is_none()
     }
 
-    /// The expiry of a token that is signed now.
-    pub fn expiry(&self, now: Now, ns: NsId) -> Time {
+    /// The expiry of a token that is signed now, by a client with so many `open` queries.
+    pub fn expiry(&self, now: Now, ns: NsId, query: Query, open: usize) -> Time {
+        let (lifetime_ms, step_ms) = match query {
+            Query::Follow => {
+                let spread_ms = open as u64 * FOLLOW_LIFETIME_EACH_MS;
+                (spread_ms.clamp(FOLLOW_LIFETIME_MS, TOKEN_LIFETIME_MS), FOLLOW_STEP_MS)
+            }
+            _ => (TOKEN_LIFETIME_MS, TOKEN_STEP_MS),
+        };
         let told = self.for_tokens.0.longest(ns).map(|(_, reading)| reading.time);
         told.filter(|told| challenge::is_challenge(*told)).unwrap_or_else(|| {
             let time = self.for_tokens.time(now, ns).unwrap_or(self.heard(now)).min(self.latest(now, ns));
-            let Time(ms) = time.plus_ms(TOKEN_LIFETIME_MS);
-            Time(ms - ms % TOKEN_STEP_MS)
+            let Time(ms) = time.plus_ms(lifetime_ms);
+            Time(ms - ms % step_ms)
         })
     }
 

@@ -349,6 +349,7 @@ impl Queries {
     }
 
     pub fn send_queued(&mut self, link: &mut Link, view: &View) {
+        let count = self.calls.len();
         while link.node().is_some()
             && let Some(tag) = self.next_to_send()
             && let Some(open) = self.calls.send(tag, link.now.elapsed)
@@ -360,7 +361,8 @@ impl Queries {
                 Access::Public => None,
                 Access::Token(token) => Some(*token),
                 Access::Key(key) => {
-                    Some(Token::sign_for(key, open.ns, link.clock.expiry(link.now, open.ns), open.query))
+                    let expires = link.clock.expiry(link.now, open.ns, open.query, count);
+                    Some(Token::sign_for(key, open.ns, expires, open.query))
                 }
             };
             link.send(Request::Query { tag, ns: open.ns, token, query: open.query });

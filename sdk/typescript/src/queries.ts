@@ -27,6 +27,12 @@ const CHALLENGE_WANTED_MS = 251;
 const FIRST_CHALLENGE = 2 ** 52;
 /** Expiries are rounded down to this, so that a node sees one token many times and checks it once. */
 const TOKEN_STEP_MS = 60_000;
+/** Whoever carries a follow of a private namespace can keep it up until its token expires, so that is soon. */
+const FOLLOW_LIFETIME_MS = 60_000;
+/** A client with very many open queries gives each follow so long for each, which bounds its renewals a second. */
+const FOLLOW_LIFETIME_EACH_MS = 100;
+/** It is short, so that a crowd's renewals are spread. */
+const FOLLOW_STEP_MS = 1000;
 /** How often one quiet follow is opened afresh, to catch a node that withholds entries. */
 const AUDIT_EVERY_MS = 60_000;
 const PROBE_WITHIN_MS = 10_000;
@@ -575,8 +581,13 @@ export class Queries {
     if (access.token || !access.key) return access.token ?? null;
     const challenge =
       this.challenges.size > 0 ? this.challenges.get(this.link.directory.committee(ns)) : undefined;
-    const expires = this.clock.signingTime(ns) + TOKEN_LIFETIME_MS;
-    return signToken(access.key, ns, challenge ?? expires - (expires % TOKEN_STEP_MS), query);
+    const spreadMs = Math.max(FOLLOW_LIFETIME_MS, this.open.size * FOLLOW_LIFETIME_EACH_MS);
+    const [lifetimeMs, stepMs] =
+      query.kind === "follow"
+        ? [Math.min(spreadMs, TOKEN_LIFETIME_MS), FOLLOW_STEP_MS]
+        : [TOKEN_LIFETIME_MS, TOKEN_STEP_MS];
+    const expires = this.clock.signingTime(ns) + lifetimeMs;
+    return signToken(access.key, ns, challenge ?? expires - (expires % stepMs), query);
   }
 
   /** Gives a follow's turn to the next. */

@@ -32,6 +32,18 @@ test("no token or deadline is signed for a date that a node names", async (t) =>
   assert.deepEqual([...deadlines, bus.time()].map(minutesAhead), [0, 0]);
 });
 
+test("a follow's token lasts a minute", async (t) => {
+  const expiries: number[] = [];
+  const { bus, ns } = await behind(t, {
+    request(request) {
+      if (request.kind === "query" && request.query.kind === "follow") expiries.push(request.token!.expires);
+      return [request];
+    },
+  });
+  (await bus.read(ns, { follow: true })).close();
+  assert.ok(expiries.length > 0 && Math.max(...expiries.map(minutesAhead)) <= 1);
+});
+
 test("a committee that is unsure of the time gets an answer to its challenge, and then dates again", async (t) => {
   let challenge: number | undefined = 2 ** 53 - 2;
   const expiries: number[] = [];

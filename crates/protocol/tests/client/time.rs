@@ -32,6 +32,22 @@ fn no_token_is_signed_for_a_date_that_a_gateway_names() {
 }
 
 #[test]
+fn a_follows_token_lasts_a_minute_unless_its_client_has_very_many() {
+    for (follows, lifetime_ms) in [(1, 60_000), (1_200, 120_000)] {
+        let mut world = World::new(&["good"]);
+        let began = world.true_time();
+        (0..follows).for_each(|_| _ = world.command(Command::Read(world.all().follow())));
+        world.run();
+        let expiries = world.requests.iter().filter_map(|request| match request {
+            Request::Query { token, query: wire::Query::Follow, .. } => Some(token.as_ref()?.expires),
+            _ => None,
+        });
+        let lasts_ms = expiries.max().unwrap().0 - began.0;
+        assert!(lasts_ms.abs_diff(lifetime_ms) <= 1000, "{lasts_ms} ms among {follows}");
+    }
+}
+
+#[test]
 fn a_gateway_cannot_stretch_a_lifetime() {
     let mut world = World::new(&["good"]);
     world.node_time = world.wall.plus_ms(200_000);
