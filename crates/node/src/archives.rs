@@ -1,11 +1,12 @@
-//! Erases from this node's archives the namespaces that its index shows to be deleted.
+//! Erases from this node's archives the namespaces that its index, or else their committee, shows to be deleted.
 //!
 //! An archive may be the last copy of other namespaces' writes. So it is copied without the deleted ones, and replaced
 //! only once that copy is durable.
 
+use crate::http::{Deletions, ends_in_deletion};
 use crate::panics::aside;
 use anyhow::{Result, ensure};
-use keelway_format::{Change, NsId};
+use keelway_format::NsId;
 use keelway_store::{self as store, Disk, StoreError};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,13 +20,18 @@ use std::time::{Duration, Instant};
 const ROUND_EVERY: Duration = Duration::from_secs(10);
 /// The wait is at least so many times as long as the last round took, so that large archives cost the node little.
 const REST_PER_WORK: u32 = 10;
+/// How many namespaces that the index lacks are asked about in one round.
+const ASKED_AT_ONCE: usize = 32;
+/// The pause after asking about them all doubles up to this, since each question costs a committee a batch.
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 /// The copy that is being written.
 const COPY: &str = "erasing";
 
 /// Runs for as long as the node does. It leaves the disk `reserve_bytes` of free space.
-pub async fn erase_deleted(data: PathBuf, disk: Disk, reserve_bytes: u64) {
-    let mut archives =
-        Archives { folder: data.join("archive"), disk, reserve_bytes, listed: BTreeMap::new() };
+pub async fn erase_deleted(data: PathBuf, disk: Disk, reserve_bytes: u64, deletions: Deletions) {
+    let (folder, (listed, elsewhere, proved)) = (data.join("archive"), Default::default());
+    let mut archives = Archives { folder, disk, reserve_bytes, listed, elsewhere, proved };
+    let mut asking = Asking { left: Vec::new(), next_pass: Instant::now(), pause: ROUND_EVERY, count: 0 };
     let mut took = Duration::ZERO;
     loop {
         tokio::time::sleep(ROUND_EVERY.max(REST_PER_WORK * took)).await;
@@ -36,6 +42,32 @@ pub async fn erase_deleted(data: PathBuf, disk: Disk, reserve_bytes: u64) {
         })
         .await;
         took = began.elapsed();
+        let is_proved = async |ns| deletions.is_proved(ns).await.then_some(ns);
+        let answers = futures::future::join_all(asking.due(&archives.elsewhere).map(is_proved)).await;
+        archives.proved.extend(answers.into_iter().flatten());
+    }
+}
+
+/// Takes the namespaces that the index lacks in passes, which grow rarer until there are more of them.
+struct Asking {
+    left: Vec<NsId>,
+    next_pass: Instant,
+    pause: Duration,
+    /// How many there were in the last round.
+    count: usize,
+}
+
+impl Asking {
+    fn due(&mut self, all: &BTreeSet<NsId>) -> impl Iterator<Item = NsId> + use<> {
+        let now = Instant::now();
+        if std::mem::replace(&mut self.count, all.len()) < all.len() {
+            (self.next_pass, self.pause) = (now, ROUND_EVERY);
+        }
+        if self.left.is_empty() && self.next_pass <= now {
+            (self.left, self.next_pass) = (Vec::from_iter(all.iter().copied()), now + self.pause);
+            self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        }
+        self.left.split_off(self.left.len().saturating_sub(ASKED_AT_ONCE)).into_iter()
     }
 }
 
@@ -45,6 +77,10 @@ struct Archives {
     reserve_bytes: u64,
     /// The namespaces of each file that has been read.
     listed: BTreeMap<Version, BTreeSet<NsId>>,
+    /// Those of them that the index lacked in the last round.
+    elsewhere: BTreeSet<NsId>,
+    /// Those whose committees have proved their deletion.
+    proved: BTreeSet<NsId>,
 }
 
 /// A file's path, inode and length.
@@ -54,6 +90,7 @@ impl Archives {
     fn round(&mut self) {
         _ = fs::remove_file(self.folder.join(COPY));
         let mut earlier = std::mem::take(&mut self.listed);
+        self.elsewhere.clear();
         for path in fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
             let is_archive = path.extension().is_some_and(|kind| kind == "kwb" || kind == "jsonl");
             let Some(file) = path.symlink_metadata().ok().filter(|file| is_archive && file.is_file()) else {
@@ -76,13 +113,17 @@ impl Archives {
             }
             self.listed.insert(version, held);
         }
+        self.proved.retain(|ns| self.listed.values().any(|held| held.contains(ns)));
     }
 
-    /// A deletion is a namespace's last entry.
-    fn is_deleted(&self, ns: NsId) -> Result<bool, StoreError> {
+    fn is_deleted(&mut self, ns: NsId) -> Result<bool, StoreError> {
         let size = store::size(&self.disk, ns)?;
+        if size == 0 {
+            self.elsewhere.insert(ns);
+            return Ok(self.proved.contains(&ns));
+        }
         let last = if size > 1 { store::read_policy(&self.disk, ns, size, size)?.0 } else { Vec::new() };
-        Ok(last.iter().any(|entry| entry.write.body.action.changes() == [Change::Delete]))
+        Ok(ends_in_deletion(&last))
     }
 
     fn erase(&self, path: &Path, bytes: u64, deleted: &BTreeSet<&NsId>) -> Result<()> {

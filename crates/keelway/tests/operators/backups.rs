@@ -138,6 +138,23 @@ fn a_deletion_leaves_the_nodes_archives_and_spares_their_other_namespaces() {
 }
 
 #[test]
+fn a_deletion_leaves_the_archives_of_nodes_that_have_no_seat_for_it() {
+    let shell = Shell::offline();
+    shell.ok("keelway dev --detach --nodes 6; keelway ns create auction; keelway ns create ledger");
+    shell.ok("keelway write auction '<secret>'; keelway write ledger '<kept>'");
+    for name in ["auction", "ledger"] {
+        let mut line = shell.json(0, &format!("keelway read {name} --from 2"));
+        line["ns"] = shell.json(0, &format!("keelway ns show {name}"))["ns"].take();
+        shell.ok(&format!("echo '{line}' >>unsettled-in-era-0-0-0.jsonl"));
+    }
+    shell.ok("keelway ns delete auction");
+    shell.ok("for data in home/dev/node*/data; do mkdir $data/archive; cp *.jsonl $data/archive; done");
+    let archives = "home/dev/node*/data/archive";
+    eventually(&shell, &format!("! grep -rqaF '<secret>' {archives}"));
+    assert_eq!(shell.ok(&format!("grep -rlaF '<kept>' {archives} | wc -l")), "6");
+}
+
+#[test]
 fn a_bad_block_before_the_checkpoint_costs_no_write_after_it() {
     let shell = killed_after(&format!("{BACKUP}; seq 20 | keelway write auction --lines"));
     shell.ok("dd if=/dev/zero of=home/dev/node1/data/journal/0000000001.segment bs=1 seek=80 count=20 conv=notrunc");

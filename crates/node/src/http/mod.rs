@@ -6,6 +6,7 @@
 mod body;
 mod certificate;
 mod connection;
+mod deletions;
 mod entries;
 mod events;
 mod extract;
@@ -27,6 +28,7 @@ mod writes;
 
 pub use body::read_body;
 pub use certificate::Certificate;
+pub use deletions::{Deletions, ends_in_deletion};
 pub use extract::bearer;
 pub use local::compute;
 pub use origins::Origins;
