@@ -1,7 +1,7 @@
 //! Finds one bad byte from a CRC-32.
 //!
 //! Wider damage to a block passes for one bad byte about once in 4,000 times. So only a backup reads this way, since
-//! a plan checks every entry in it, and a node never serves what was mended.
+//! it then holds the keys against their filters, a plan checks every entry in it, and a node never serves what was mended.
 
 use bytes::Bytes;
 
@@ -38,6 +38,33 @@ mod tests {
             Ok(Continue(()))
         })?;
         Ok(rows)
+    }
+
+    #[test]
+    fn wide_damage_that_passes_for_one_byte_hides_no_key() {
+        // Flipping these bits, which spell the polynomial, leaves a CRC-32 as it is. The last byte is the one that shows.
+        const FLIPS: [u8; 6] = [0x41, 0x06, 0x71, 0xdb, 0x01, 0x55];
+        let files: Arc<dyn Files> = Arc::new(Memory::with_segment_bytes(4096));
+        let tree = Tree::open(files.clone()).unwrap();
+        tree.write((0..100u8).map(|key| (vec![2 * key; 16], Some(vec![key; 9]))).collect(), true).unwrap();
+        while tree.needs_tending() {
+            tree.tend().unwrap();
+        }
+        let (sound, mut tried, mut hidden) = (rows(&tree).unwrap(), 0, 0);
+        for (file, len) in files.list().unwrap() {
+            let bytes = files.read(file, 0, len).unwrap().unwrap();
+            for (at, window) in (0..).zip(bytes.windows(FLIPS.len())) {
+                let spoilt = Vec::from_iter(window.iter().zip(FLIPS).map(|(byte, flip)| byte ^ flip));
+                files.write(file, at, &spoilt).unwrap();
+                if let Ok(salvaged) = Tree::salvage(files.clone()) {
+                    let read = salvaged.check().and_then(|()| rows(&salvaged));
+                    tried += usize::from(salvaged.has_mended());
+                    hidden += usize::from(read.is_ok_and(|rows| rows.keys().ne(sound.keys())));
+                }
+                files.write(file, at, window).unwrap();
+            }
+        }
+        assert!(tried > 2000 && hidden * 100 < tried, "{hidden} of {tried}");
     }
 
     #[test]

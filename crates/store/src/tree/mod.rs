@@ -65,10 +65,16 @@ impl Tree {
         Self { folder: Arc::new(Folder::new(files)), latest, keeper: Mutex::new(Err(why)) }
     }
 
-    /// Reads every row.
+    /// Reads every row. Wide damage can pass for one bad byte, so after a mend each key must also be in its filter.
     pub fn check(&self) -> Result<()> {
         locked(&self.keeper).as_ref().map_err(StoreError::clone)?;
-        self.latest().scan(&[][..]..=&[u8::MAX][..], &mut |_, _| Ok(Continue(())))
+        let tables = self.latest();
+        tables.scan(&[][..]..=&[u8::MAX][..], &mut |key, value| {
+            if self.has_mended() && tables.get(key)?.as_deref() != Some(value) {
+                return Err(StoreError::Damaged("the index has a row that it never stored".into()));
+            }
+            Ok(Continue(()))
+        })
     }
 
     /// Whether a read has met such a byte.
