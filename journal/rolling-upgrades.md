@@ -78,6 +78,9 @@ Holding the same code to a lower number could never have shown this, since that 
 `crates/keelway/tests/upgrade.rs` rolls five real nodes under load to the next version, back, and on again. It raises the network with one node left behind, tries the old binary on raised data, and checks the record.
 `crates/sim/tests/traps/upgrades.rs` shows that each rule is needed. A quarter of the storms start at the older version, with installations, attempts to go back and raises among their other faults. So do a third of the restores.
 
+Version 13 is the first whose links differ from the one before: they are [braids](braids.md), some messages get no receipt, and two kinds are new. A second test in that file rolls real nodes from 12 to 13 under load, takes one back, and raises the network. `joined_messages_wait_for_the_raise` shows that the new kinds wait.
+Both hold this code to the older number. The real 0.6.0 has been rolled [on demand](mechanisms-on-trial.md#beside-nodes-of-060). No message has changed its encoding, so none is converted.
+
 `workloads/roll.py` takes any two builds through the same steps under the auction's load. `traps/rolls.rs` bounds the waits of a roll between three sites, which one host cannot show.
 
 ## What a roll costs

@@ -7,6 +7,7 @@ use keelway_node::durable::{self, Readers};
 use keelway_node::founding::{self, Founders};
 use keelway_node::{Config, config::Repair, keyfile};
 use keelway_ops::Card;
+use keelway_roster::version::{self, Version};
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -39,12 +40,15 @@ pub struct Spec {
     pub proxied: bool,
     /// What comes between the binary and `--config FILE [--new-disk]`.
     pub run_args: Vec<String>,
+    /// The version at which the network starts.
+    pub version: Version,
 }
 
 impl Default for Spec {
     fn default() -> Self {
         Self {
             nodes: 3,
+            version: version::LATEST,
             operators: None,
             members: None,
             sites: 1,
@@ -187,7 +191,9 @@ pub fn create(folder: &Path, spec: &Spec) -> Result<Vec<TcpListener>> {
     let settings = NetworkSettings { members, own_committees: spec.own_committees, tickets: spec.tickets };
     let founders =
         Founders { stewards: Owners::one(steward), settings, operators, nodes, seatless: spec.seatless };
-    durable::replace(&folder.join(NETWORK_FILE), Readers::Anybody, encode(&founding::found(founders)?))?;
+    let mut founding = founding::found(founders)?;
+    founding.name = version::roster_name(spec.version);
+    durable::replace(&folder.join(NETWORK_FILE), Readers::Anybody, encode(&founding))?;
     Ok(claims)
 }
 

@@ -1,6 +1,7 @@
 //! Rolls real nodes under load to the next release, back, and on again, and then raises the network.
 //!
 //! This executable stands in for that release. Given `node run`, it is a node that also speaks the next version.
+//! In a folder with the file `previous` it is held to the version before this one, whose links have another form.
 //! `KEELWAY_RELEASED` may give the full path of a released binary to roll from.
 
 #[allow(dead_code, reason = "the operators' tests use the rest")]
@@ -10,7 +11,7 @@ mod load;
 use clap::Parser;
 use keelway_client::{Read, Reader};
 use keelway_devnet::Spec;
-use keelway_format::{Entry, Placement};
+use keelway_format::{Entry, NsId, Placement};
 use keelway_roster::version::{LATEST, Version};
 use libtest_mimic::{Arguments, Trial};
 use load::Load;
@@ -23,6 +24,7 @@ use tempfile::TempDir;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NEXT: Version = LATEST + 1;
+const PREVIOUS: &str = "previous";
 const NODES: usize = 5;
 /// Long enough that only a hang reaches it.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -37,18 +39,25 @@ struct NextRelease {
 fn main() -> anyhow::Result<ExitCode> {
     if std::env::args().nth(1).as_deref() == Some("node") {
         let keelway_node::Command::Run(args) = NextRelease::parse_from(std::env::args().skip(1)).command;
-        args.run(keelway_node::Host { version: NEXT, ..Default::default() })?;
+        let link = PathBuf::from(std::env::args().next().expect("it has a name"));
+        let version = if link.with_file_name(PREVIOUS).exists() { LATEST - 1 } else { NEXT };
+        args.run(keelway_node::Host { version, ..Default::default() })?;
         return Ok(ExitCode::SUCCESS);
     }
     let test = Trial::test("a_network_under_load_rolls_on_and_back_and_is_raised", || {
         tokio::runtime::Runtime::new()?.block_on(roll_and_raise());
         Ok(())
     });
-    Ok(libtest_mimic::run(&Arguments::from_args(), vec![test]).exit_code())
+    let from_previous = Trial::test("a_network_under_load_rolls_from_the_previous_version", || {
+        tokio::runtime::Runtime::new()?.block_on(roll_from_previous());
+        Ok(())
+    });
+    Ok(libtest_mimic::run(&Arguments::from_args(), vec![test, from_previous]).exit_code())
 }
 
 #[derive(Clone, Copy)]
 enum Release {
+    Previous,
     This,
     Next,
 }
@@ -57,6 +66,8 @@ struct Network {
     load: Load,
     /// It holds the link by which nodes are started, and the stewards' files.
     folder: TempDir,
+    auction: NsId,
+    follower: tokio::task::JoinHandle<Vec<Entry>>,
 }
 
 impl Release {
@@ -65,8 +76,11 @@ impl Release {
             Self::This => {
                 std::env::var_os("KEELWAY_RELEASED").unwrap_or(env!("CARGO_BIN_EXE_keelway").into()).into()
             }
-            Self::Next => std::env::current_exe().unwrap(),
+            Self::Previous | Self::Next => std::env::current_exe().unwrap(),
         };
+        if let Self::Previous = self {
+            std::fs::write(folder.path().join(PREVIOUS), "").unwrap();
+        }
         let [new, link] = ["new", "keelway"].map(|name| folder.path().join(name));
         std::os::unix::fs::symlink(binary, &new).unwrap();
         std::fs::rename(new, &link).unwrap();
@@ -75,6 +89,39 @@ impl Release {
 }
 
 impl Network {
+    async fn under_load(release: Release, version: Version) -> Self {
+        // No member is replaced, so the node that is left behind keeps its seats.
+        let repair = keelway_node::config::Repair { dead_after: None, balance: Some(false), ..load::quick() };
+        let (folder, spec) = (
+            TempDir::new().unwrap(),
+            Spec { nodes: NODES, members: Some(3), repair, version, ..Spec::default() },
+        );
+        let mut load = Load::start_from(&release.install(&folder), spec).await;
+        std::fs::create_dir(folder.path().join("keys")).unwrap();
+        std::fs::copy(
+            load.devnet.nodes()[0].config.with_file_name("../keys/steward.key"),
+            folder.path().join("keys/steward.key"),
+        )
+        .unwrap();
+        let auction = load.create("auction", Placement { own_committee: true, ..Placement::default() }).await;
+        let follower = tokio::spawn(until_sold(load.client.read(Read::new(auction).follow()).await.unwrap()));
+        (0..8).for_each(|_| load.write(auction, 64, Duration::from_millis(20)));
+        load.quiet(8).await;
+        Self { load, folder, auction, follower }
+    }
+
+    async fn end(self) {
+        let (logs, Self { load, folder: _folder, auction, follower }) =
+            (Vec::from_iter((0..NODES).map(|at| self.log(at))), self);
+        load.write_once(auction, LAST_BID).await;
+        let stored = until_sold(load.client.read(Read::new(auction)).await.unwrap()).await;
+        assert!(tokio::time::timeout(PATIENCE, follower).await.unwrap().unwrap() == stored);
+        for log in logs {
+            assert!(!log.contains("rejected a batch"), "{log}");
+        }
+        load.check(0).await;
+    }
+
     /// Repeats a command until it exits with `code` and prints `words`, in which the versions have names.
     fn says(&self, command: &str, code: i32, words: &str) {
         let words = words.replace("{THIS}", &LATEST.to_string()).replace("{NEXT}", &NEXT.to_string());
@@ -133,23 +180,7 @@ async fn until_sold(mut reader: Reader) -> Vec<Entry> {
 }
 
 async fn roll_and_raise() {
-    // No member is replaced, so the node that is left behind keeps its seats.
-    let repair = keelway_node::config::Repair { dead_after: None, balance: Some(false), ..load::quick() };
-    let (folder, spec) =
-        (TempDir::new().unwrap(), Spec { nodes: NODES, members: Some(3), repair, ..Spec::default() });
-    let mut load = Load::start_from(&Release::This.install(&folder), spec).await;
-    std::fs::create_dir(folder.path().join("keys")).unwrap();
-    std::fs::copy(
-        load.devnet.nodes()[0].config.with_file_name("../keys/steward.key"),
-        folder.path().join("keys/steward.key"),
-    )
-    .unwrap();
-    let auction = load.create("auction", Placement { own_committee: true, ..Placement::default() }).await;
-    let follower = tokio::spawn(until_sold(load.client.read(Read::new(auction).follow()).await.unwrap()));
-    (0..8).for_each(|_| load.write(auction, 64, Duration::from_millis(20)));
-    load.quiet(8).await;
-    let (network, slow) = (Network { load, folder }, NODES - 1);
-    let load = &network.load;
+    let (network, slow) = (Network::under_load(Release::This, LATEST).await, NODES - 1);
     network.says("network upgrade --key steward", 0, "at version {THIS}, and no node speaks a later one");
     network.says("status --nodes", 0, env!("CARGO_PKG_VERSION"));
 
@@ -185,11 +216,15 @@ async fn roll_and_raise() {
     );
     network.start(1, Release::Next).unwrap();
 
-    load.write_once(auction, LAST_BID).await;
-    let stored = until_sold(load.client.read(Read::new(auction)).await.unwrap()).await;
-    assert!(tokio::time::timeout(PATIENCE, follower).await.unwrap().unwrap() == stored);
-    for log in (0..NODES).map(|at| network.log(at)) {
-        assert!(!log.contains("rejected a batch"), "{log}");
-    }
-    network.load.check(0).await;
+    network.end().await;
+}
+
+async fn roll_from_previous() {
+    let network = Network::under_load(Release::Previous, LATEST - 1).await;
+    network.roll(0..2, Release::This);
+    network.says("status", 0, "2 of 5 nodes speak version {THIS}");
+    network.roll([0], Release::Previous);
+    network.roll([0, 2, 3, 4], Release::This);
+    network.says("network upgrade --key steward", 0, "at version {THIS}, and no node speaks a later one");
+    network.end().await;
 }
