@@ -59,7 +59,7 @@ With the rule against old grants left out, 9 of 100 storms and 10 of 60 restores
 
 ## Limits
 
-- A key that regains its rank makes its own unused invitations good again, until they expire.
+- A key that regains its rank makes its own unused invitations [good again](bugs/regained-rank-revives-invitations.md), until they expire.
 - A key that comes back by a grant no longer has a guest's limits.
 - A resumption repeats a withdrawal as the owner, and [marks one that no owner signed](bugs/lost-leave-counts-for-app.md). A grant that followed a lost withdrawal is lost too, like any other.
 - If a recovery of a catalog loses only a grant that undid a withdrawal, the namespaces keep the role, as they do after any lost grant. A new `app withdraw` takes it.

@@ -22,4 +22,4 @@ On 15 starved machines, one run's readers fell ten seconds behind in the spike a
 A wrong guess was that the client's own window had shrunk to one page. It does not apply to follows.
 
 **What is left.** A follower whose own readers wait for its link does not send any away, as a leader does. Entries that are sent again are not relayed, so ten gateways that are behind take ten copies. A client that is far behind gives half of its room to live pages that it cannot use yet.
-The next step is to repeat the run at full size, and the outside check on a starved host.
+The ignored test `what_a_crowd_has_missed_comes_down_its_tree` shows the copies. The next step is to repeat the run at full size, and the outside check on a starved host.

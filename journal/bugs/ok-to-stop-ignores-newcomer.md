@@ -1,7 +1,7 @@
 # Two operators were still both told that they may stop
 
-Scripts: `ok-to-stop-ignores-newcomer`, `ok-to-stop-unreached-node`, `ok-to-stop-forgets-notice`
-State: fixed
+Scripts: `ok-to-stop-ignores-newcomer`, `ok-to-stop-unreached-node`, `ok-to-stop-forgets-notice`, `later-move-undoes-ok-to-stop`
+State: fixed, except for a move that begins later
 
 A model that tested the operator's tools found two ways past [the notices](two-told-ok-to-stop.md). Each ended in a committee with no quorum.
 
@@ -15,4 +15,5 @@ A model that tested this fix restarted one fellow, which left the notice only on
 The tests are `a_committee_must_keep_its_quorum_among_the_members_that_it_moves_to` and `a_yes_for_a_node_that_does_not_answer_the_asker_holds_too`.
 The cost is that a yes for a node that does not answer lasts the whole minute, since its fellows do not tie the notice to its restart.
 
-A move that begins after two answers can still bring their nodes together. Leaders could be made to wait for notices, but anybody can leave one, and a stranger could then hold up every repair. So that was not built.
+A move that begins after two answers can still bring their nodes together. `later-move-undoes-ok-to-stop` shows that by failing.
+Leaders could be made to wait for notices, which are now signed. But any operator can leave one for any node, and could then hold up every repair. A node could also decline new seats while its own yes holds, which would not cover one that the asker cannot reach. Neither has been built.

@@ -1,7 +1,7 @@
 # One slow clock made a retention drop bids that were seconds old
 
 Scripts: `slow-clock-drops-fresh-bids`, `small-doubt-stops-retention`
-State: fixed
+State: fixed, except for an age that is set after a pause
 
 A model that tested clocks found it. A lot kept its entries for 30 s, and had been quiet for longer. One member was away while the others restarted, one of them an hour slow. Five bids were saved, and dropped for good 3 s later, when the third member returned.
 A step back of all clocks for 5 s, after restarts, did the same.
@@ -22,3 +22,13 @@ Two cases are left. Entries that earlier releases stamped early cannot be told f
 At first the width was not recorded. A model that tested the fix found that a clock 3 s fast then stopped every age limit for as long as a member was away.
 
 Answering `busy` in a doubt would have been simpler, but one fast clock and one absent member would then have stopped every namespace with a retention.
+
+## An age that is set later
+
+The ignored test `nor_does_one_before_the_namespace_has_a_greatest_age` shows the second case. A bid follows an unnoticed pause of 4 s, and so is stamped that much early. An age of 6 s that is set afterwards drops it too soon. No cure has been built.
+
+| Option | Verdict |
+|---|---|
+| Have every write wait for fresh readings | It adds a round trip among the members to each ordinary write |
+| Count older entries' age from the setting | An owner who sets an age to erase old data would wait that whole age, against the manual |
+| Log a doubt afterwards, once the leader learns of its pause | It narrows the case. A leader that dies first leaves the same log as a true stamp would |

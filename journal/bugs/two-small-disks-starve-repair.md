@@ -1,7 +1,7 @@
 # A repair filled two small disks in turn for ever, though a node with room was at hand
 
 Scripts: `two-small-disks-starve-repair`
-State: fixed
+State: fixed, except for the wait of an hour
 
 A model that tested the core found it. A member died and was retired. Two candidates were too small for the namespace, and a third had room but shared an operator with a member. The leader turned to the small ones five times in 280 s, and never to the large one, so the committee stayed at two live members. Nothing was lost.
 
@@ -18,3 +18,4 @@ The script failed again once [members approved moves](../approving-moves.md). It
 But the leader also went on filling the two small disks in turn, once a minute, and each time they gave up the leads of their other committees. A lone small newcomer stayed full for good.
 A move is now called off when its newcomer is full and no other may take its place. Such a node is tried once more at once, and then hourly, or as soon as it has a new disk (`a_repair_does_not_fill_small_disks_again_and_again`).
 So a repair can wait up to an hour for a node that has been given room. A new leader starts the count afresh.
+A node reports only whether it is nearly full, and not how much room it has, so a leader cannot tell new room from the room that it had before. The ignored test is `a_repair_soon_tries_a_node_that_has_been_given_room`.

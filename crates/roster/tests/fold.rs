@@ -302,3 +302,24 @@ fn a_withdrawal_reaches_neither_far_ahead_nor_a_later_keys_tickets() {
     }
     assert!(roster.is_withdrawn(&ticket(ACME, AHEAD)) && !roster.is_withdrawn(&ticket(BOLT, 1)));
 }
+
+#[test]
+#[ignore = "a limit: its bytes are also those of a ticket that is issued at that date, after the withdrawal"]
+fn a_withdrawal_ends_an_earlier_ticket_that_is_dated_far_ahead() {
+    let (mut roster, app) = (opened_at(version::V0_6), key(20).public());
+    let issued = Time(1000 * keelway_roster::DATED_AHEAD_MS);
+    let ticket = Ticket::draft(app, issued, issued.plus_ms(9)).signed(&key(ACME), NsId::default());
+    append(&mut roster, ACME, Record::Withdrawal { key: app, through: issued }.action());
+    assert!(roster.is_withdrawn(&ticket));
+}
+
+#[test]
+#[ignore = "a limit: its bytes are also those of a customer's ticket from before the change of key"]
+fn a_ticket_that_a_replaced_key_backdates_does_not_count() {
+    let mut roster = opened_at(version::V0_6);
+    for action in keelway_roster::succession(key(ACME).public(), key(BOLT).public()) {
+        append(&mut roster, STEWARD, action);
+    }
+    let ticket = Ticket::draft(key(20).public(), Time(0), Time(9)).signed(&key(ACME), NsId::default());
+    assert!(!roster.has_issuer(&ticket) || roster.is_withdrawn(&ticket));
+}

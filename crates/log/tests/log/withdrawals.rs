@@ -174,3 +174,13 @@ fn a_lost_withdrawal_is_repeated_once_and_no_lost_grant_undoes_the_repeat() {
     give_back(&mut room, OWNER, Writer, BOB);
     assert_eq!(repeats(&both, &room.policy_entries()), []);
 }
+
+#[test]
+#[ignore = "a limit: its bytes are also those of an invitation that the key signs once it has its rank again"]
+fn an_unused_invitation_stays_void_when_its_issuer_regains_its_rank() {
+    let mut room = staffed();
+    let invited = room.invited(INVITER, 7, true);
+    room.must(&[ADMIN], withdraw(&[Inviter], &[INVITER]));
+    give_back(&mut room, ADMIN, Inviter, INVITER);
+    assert_ne!(room.attempt(&[7], invited), Decision::Accept);
+}

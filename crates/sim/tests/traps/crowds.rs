@@ -267,3 +267,34 @@ fn a_reader_whose_grant_a_relay_overtakes_gets_the_page_that_it_missed() {
         stage.end()
     });
 }
+
+#[test]
+#[ignore = "open: heavy-readers-stay-behind"]
+fn what_a_crowd_has_missed_comes_down_its_tree() {
+    const BIDS: usize = 50;
+    holds(|| {
+        for is_cut in [false, true] {
+            let (mut stage, readers) = tree(A, 2)?;
+            stage.take_letters();
+            if is_cut {
+                stage.cut(&[A, B, C], &Vec::from_iter(GATEWAYS));
+            }
+            crate::audience::large_bids(&mut stage, BIDS)?;
+            stage.run_for(ms(3_000))?;
+            stage.isolate_instead(&[]);
+            let last = stage.bid(A, "a price")?;
+            stage
+                .demand("all are level", |world| readers.iter().all(|one| world.reading(*one).at == last))?;
+            let letters = stage.take_letters();
+            let served =
+                letters.iter().filter(|one| !GATEWAYS.contains(&one.from) && GATEWAYS.contains(&one.to));
+            let copies = served.map(|one| one.body.len()).sum::<usize>() / (BIDS * crate::audience::LARGE);
+            stage.tell(&format!("the members have sent {copies} copies"));
+            expect(
+                copies <= 6,
+                if is_cut { "the entries that were missed are relayed" } else { "pages are" },
+            )?;
+        }
+        Ok(())
+    });
+}

@@ -103,6 +103,25 @@ fn a_pause_of_the_leader_makes_no_entry_look_old() {
 }
 
 #[test]
+#[ignore = "open: slow-clock-drops-fresh-bids"]
+fn nor_does_one_before_the_namespace_has_a_greatest_age() {
+    holds(|| {
+        let mut stage = quiet(A)?;
+        stage.run_for(ms(3_000))?;
+        stage.pause(A);
+        stage.run_for(ms(4_000))?;
+        stage.thaw(A);
+        let write = stage.signed_bid("fresh", 100_000);
+        stage.plant(A, &write);
+        expect(stage.offer(B, &write)? == Outcome::Saved(3), "the bid is saved")?;
+        stage.change(Change::SetRetention(Retention { max_age_ms: Some(6_000), max_bytes: None }))?;
+        stage.run_for(ms(4_000))?;
+        let (user, app) = (stage.via(D), stage.app.clone());
+        expect(stage.floor(user, &app)? <= 3, KEPT)
+    });
+}
+
+#[test]
 fn a_client_that_asks_for_the_time_learns_that_its_own_clock_may_be_right() {
     needs("core.doubts_are_told", "it goes by its clock", || {
         let (mut stage, _) = bid_in_doubt()?;

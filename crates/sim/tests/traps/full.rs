@@ -258,25 +258,46 @@ fn a_node_that_was_too_small_is_not_filled_again_for_evenness() {
     });
 }
 
+fn is_full(world: &World, node: usize) -> bool {
+    world.status(node).is_some_and(|it| it.disk_full)
+}
+
+/// C is dead, and its repair has twice filled each of the only spares.
+fn with_outgrown(small: &[usize]) -> Result<Stage, Failure> {
+    let mut plan = Plan::calm(3 + small.len(), &[&[A, B, C]]);
+    (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (8 * RESERVE, 64 << 10);
+    plan.tuning.catch_up_bytes = 16 << 10;
+    let mut stage = crate::repair::stage(plan)?;
+    fill(&mut stage, 800)?;
+    small.iter().for_each(|node| leave_free(&mut stage, *node, 9 * RESERVE));
+    stage.kill(C);
+    for _ in 0..2 * small.len() {
+        let filled = |world: &World| small.iter().copied().find(|node| is_full(world, *node));
+        stage.demand("a newcomer fills up", |world| filled(world).is_some())?;
+        let node = filled(&stage).expect("one is full");
+        stage.demand("it has its room back", |world| !is_full(world, node))?;
+    }
+    Ok(stage)
+}
+
+#[test]
+#[ignore = "open: two-small-disks-starve-repair"]
+fn a_repair_soon_tries_a_node_that_has_been_given_room() {
+    holds(|| {
+        let mut stage = with_outgrown(&[D])?;
+        stage.run_for(ms(60_000))?;
+        leave_free(&mut stage, D, 100 * RESERVE);
+        stage.run_for(ms(600_000))?;
+        expect(stage.members(root()) == [A, B, D], "D sits within ten minutes")
+    });
+}
+
 #[test]
 fn a_repair_does_not_fill_small_disks_again_and_again() {
     const SELDOM: &str = "each is filled twice at most";
     for small in [&[D][..], &[D, E]] {
         needs("core.outgrown_nodes_rest", SELDOM, || {
-            let mut plan = Plan::calm(3 + small.len(), &[&[A, B, C]]);
-            (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (8 * RESERVE, 64 << 10);
-            plan.tuning.catch_up_bytes = 16 << 10;
-            let mut stage = crate::repair::stage(plan)?;
-            fill(&mut stage, 800)?;
-            small.iter().for_each(|node| leave_free(&mut stage, *node, 9 * RESERVE));
-            stage.kill(C);
-            let is_full = |world: &World, node| world.status(node).is_some_and(|it| it.disk_full);
-            for _ in 0..2 * small.len() {
-                let filled = |world: &World| small.iter().copied().find(|node| is_full(world, *node));
-                stage.demand("a newcomer fills up", |world| filled(world).is_some())?;
-                let node = filled(&stage).expect("one is full");
-                stage.demand("it has its room back", |world| !is_full(world, node))?;
-            }
+            let mut stage = with_outgrown(small)?;
             let is_any_full = |world: &World| small.iter().any(|node| is_full(world, *node));
             expect(!stage.run_until(ms(600_000), is_any_full)?, SELDOM)?;
             stage.tell("D's operator makes room");

@@ -113,3 +113,18 @@ fn a_node_that_stops_shares_its_leads_among_its_heirs() {
         expect(own_leads(&stage, B).abs_diff(own_leads(&stage, C)) <= 1, "each heir has half")
     });
 }
+
+#[test]
+#[ignore = "open: full-newcomer-holds-repair"]
+fn a_repair_gives_up_a_learner_that_has_room_and_never_catches_up() {
+    holds(|| {
+        let mut stage = stage(Plan::calm(5, &[&[A, B, C]]))?;
+        [D, E].into_iter().for_each(|node| stage.hosts[node].withholds = vec!["Fetch"]);
+        stage.kill(C);
+        stage.demand("a newcomer", |world| [D, E].iter().any(|node| empty_replicas(world, *node) > 0))?;
+        let spare = if empty_replicas(&stage, D) > 0 { E } else { D };
+        stage.hosts[spare].withholds.clear();
+        stage.run_for(ms(600_000))?;
+        expect(stage.members(root()) == [A, B, spare], REPAIRED)
+    });
+}

@@ -442,3 +442,25 @@ fn every_promise_holds_whatever_fails_during_the_moves() {
         assert!(marks.contains(&*format!("protocol.{wanted}")), "no run reached {wanted}");
     }
 }
+
+#[test]
+#[ignore = "open: hub-sees-other-namespaces"]
+fn a_client_that_moves_for_one_committee_keeps_its_other_writes_at_home() {
+    holds(|| {
+        let mut crowd = Crowd::new()?;
+        let (prefix, other) = (crowd.stage.child(), crowd.stage.app_under(root()));
+        crowd.stage.carve(root(), prefix)?;
+        crowd.stage.create(A, &other)?;
+        crowd.bid_for(1_500)?;
+        let (hub, _) = crowd.hub();
+        let (at, home) = GATEWAYS.enumerate().find(|(_, home)| *home != hub).expect("there are several");
+        crowd.stage.take_letters();
+        crowd.stage.save(crowd.users[at].0, other.ns, &other.owner, Action::data("a secret"))?;
+        let letters = crowd.stage.take_letters();
+        let carries = |node| {
+            letters.iter().any(|one| one.from == node && one.body.windows(8).any(|it| it == b"a secret"))
+        };
+        expect(carries(hub) || carries(home), "a gateway carries it")?;
+        expect(!carries(hub), "the hub does not")
+    });
+}
