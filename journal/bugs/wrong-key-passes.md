@@ -15,4 +15,4 @@ TypeScript still gives lists of over 16 keys only the test for a point, because 
 
 The test is `a_wrong_key_fares_no_better_in_a_long_list_than_alone`. `no_mistyped_key_passes` is ignored, and shows what is left.
 
-[Keys are now printed with a checksum](../printed-keys.md), and `no_mistyped_printed_key_passes` replaces that test. The limit that is left is that bare digits, which programs pass, still get only the test for a real key.
+[Keys are now printed with a checksum](../printed-keys.md), and `no_mistyped_printed_key_passes` replaces that test. The limit that is left is that bare digits, which programs pass, still get only the test for a real key. `no_mistyped_bare_key_passes` is ignored, and shows it.

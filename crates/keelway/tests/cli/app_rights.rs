@@ -56,6 +56,16 @@ fn a_ban_fails_while_it_does_not_hold_in_a_namespace_that_a_stranger_listed() {
 }
 
 #[test]
+#[ignore = "open: strangers-listing-fails-every-ban"]
+fn a_ban_succeeds_beside_a_listing_by_a_key_that_is_banned_itself() {
+    let shell = house("clerk cheat");
+    let own = shell.ok("keelway ns create own --key clerk");
+    shell.ok(&format!(r#"keelway grant house clerk; keelway write house '{{"ns":"{own}"}}' --key clerk"#));
+    shell.run("keelway app revoke house clerk");
+    shell.ok("keelway app revoke house cheat --ungranted");
+}
+
+#[test]
 fn a_catalogs_inviter_or_admin_bans_nobody_that_it_does_not_outrank() {
     let shell = house("clerk manager boss bob cheat desk");
     shell.ok("keelway app grant house boss --role admin; keelway app grant house bob cheat");
