@@ -1,7 +1,7 @@
 # The very first `archive --keep` trimmed behind a bare mount point
 
-Scripts: `archive-begins-under-missing-volume`
-State: fixed
+Scripts: `archive-begins-under-missing-volume`, `archive-begins-beside-stray-file`
+State: fixed in part
 
 It is what [the folders' tokens](unmounted-run-makes-first-trim.md) left. With no earlier run, the log cannot show that a folder is the wrong one. A first run without its volume stored the log under the mount point and trimmed it, and the volume then hid the only copy.
 
