@@ -99,6 +99,8 @@ pub struct Net {
     /// Senders and receivers whose messages do not take the sender's link.
     neighbours: BTreeSet<(usize, usize)>,
     keeps_pages: bool,
+    /// Senders and receivers between which a long message is under way.
+    trickling: BTreeSet<(usize, usize)>,
 }
 
 impl Net {
@@ -290,7 +292,7 @@ impl World {
         if end.incoming.len() == 1 {
             self.after(wait, Event::Arrive(to));
         }
-        if let Some((sender, receiver)) = trickles {
+        if let Some((sender, receiver)) = trickles.filter(|pair| self.net.trickling.insert(*pair)) {
             self.after(RECEIVING_EVERY, Event::Trickle(sender, receiver));
         }
     }
@@ -300,6 +302,8 @@ impl World {
         if self.now < self.hosts[from].link_free_at && self.is_running(from) && !self.is_cut(from, to) {
             self.feed(to, Input::Receiving(self.key_of(from)));
             self.after(RECEIVING_EVERY, Event::Trickle(from, to));
+        } else {
+            self.net.trickling.remove(&(from, to));
         }
     }
 
