@@ -4,54 +4,17 @@ takes the large one, so the committee stays at two live members. Default setting
 
 With --control the large node has a site of its own."""
 
-from shelfkit import *
-from operatorkit import join, key_of
-
-SMALL = {"s1": "127.0.0.8", "s2": "127.0.0.9"}
-tc = lambda line: subprocess.run(["tc", *line.split()], check=True, stderr=subprocess.DEVNULL)
-
-
-def own_address(node):
-    if node.name in SMALL:
-        node.config.write_text(
-            node.config.read_text().replace("[peers]\n", f'[peers]\ndial_from = "{SMALL[node.name]}"\n')
-        )
-
+from smalldiskkit import *
 
 with Net(3, before_start=own_address) as net:
-    plain = net.ok
-
-    def ok(*args, **how):
-        if args[:2] == ("node", "init") and how["cwd"].name in SMALL:
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=680m,mode=700", "disk", how["cwd"]], check=True)
-            net.mounts.append(how["cwd"])
-        return plain(*args, **how)
-
-    net.ok = ok
-    ns = net.create("big", "--own-committee")
-    with net.client() as client:
-        for _ in range(200):
-            client.write("big", bytes(1_000_000))
-    small = [join(net, name) for name in SMALL]
-    tc("qdisc add dev lo root handle 1: htb")
-    for number, node in enumerate(small, 1):
-        tc(f"class add dev lo parent 1: classid 1:{number} htb rate 24mbit")
-        tc(f"filter add dev lo parent 1: u32 match ip dst {SMALL[node.name]} flowid 1:{number}")
-        tc(f"filter add dev lo parent 1: u32 match ip dport {node.peer} 0xffff flowid 1:{number}")
-    leader = net.leader(ns)
-    dead = next(node for node in net.nodes[:3] if node is not leader)
-    join(net, "large", site=None if CONTROL else leader.name)
-    time.sleep(25)
-    dead.stop(signal.SIGKILL)
-    net.ok("node", "retire", dead.name, "--key", f"op-{dead.name}", "--timeout", "30s")
+    _, leader, dead = retire_a_member(net, lambda leader: {"site": leader.name})
     names, began, tried = {key_of(node): node.name for node in net.nodes}, now(), []
-    seat = lambda: next(one for one in leader.status()["replicas"] if len(one["committee"]) > 60)
-    while now() - began < 280 and key_of(dead) in (held := seat())["members"]:
+    while now() - began < 280 and key_of(dead) in (held := seat_of(leader))["members"]:
         for name in {names[key] for key in held["aim"] if key not in held["members"]}:
             if not tried or tried[-1][0] != name:
                 tried.append((name, round(now() - began), f"term {held['term']}"))
         time.sleep(0.3)
-    members = sorted(names[key] for key in seat()["members"])
+    members = sorted(names[key] for key in seat_of(leader)["members"])
 finish(
     dead.name in members,
     f"{dead.name} was retired {now() - began:.0f} s ago. The members are {members}. The repair turned to {tried}",

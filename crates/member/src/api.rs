@@ -145,6 +145,12 @@ pub enum Event {
     Unapproved(Prefix, PublicKey),
     #[error("changing the members of committee {committee}: {why}")]
     Moving { committee: Prefix, why: &'static str },
+    #[error(
+        "cannot change the members of committee {committee}, though {why}, since one operator would gain too many seats: \
+         add another operator's node, or have the owners or the stewards run `keelway ns consent NS --to {to}` \
+         and pass that to `ns move`"
+    )]
+    AwaitsConsent { committee: Prefix, why: &'static str, to: String },
     #[error("giving {prefix} a committee of its own: {why}")]
     Carving { prefix: Prefix, why: &'static str },
     #[error("handing over committee {committee}: {why}")]

@@ -149,6 +149,8 @@ pub struct Care {
     pub retried: std::collections::BTreeMap<PublicKey, Duration>,
     /// When it began to ask the members that seem absent, and that a shrinking committee would let go.
     pub absent_asked_at: Option<Duration>,
+    /// Whether it has said that the committee cannot be mended without consent.
+    pub has_asked_for_consent: bool,
     /// Why it is handing over.
     pub leaving: Option<&'static str>,
 }

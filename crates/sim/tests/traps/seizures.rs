@@ -1,5 +1,6 @@
 //! A leader, or its operator, that wants more of a committee than its share.
 
+use crate::full::{RESERVE, fill, leave_free};
 use crate::repair::{self, DEAD_AFTER};
 use crate::stage::*;
 use keelway_core::Command;
@@ -322,4 +323,30 @@ fn a_repair_that_needs_a_followers_own_count_takes_no_longer() {
             expect(!stage.members(root()).contains(&dead), "the member is replaced")
         });
     }
+}
+
+#[test]
+fn a_leader_says_once_that_the_only_node_with_room_needs_consent() {
+    holds(|| {
+        let mut plan = Plan { colleagues: [(E, A)].into(), ..Plan::calm(6, &[&[A, B, C]]) };
+        (plan.tuning.reserve_bytes, plan.tuning.log_window_bytes) = (8 * RESERVE, 64 << 10);
+        plan.tuning.catch_up_bytes = 16 << 10;
+        let mut stage = repair::stage(plan)?;
+        fill(&mut stage, 800)?;
+        [D, F].into_iter().for_each(|node| leave_free(&mut stage, node, 9 * RESERVE));
+        stage.tell("each small disk has its room back by the time that the other is full");
+        stage.hosts[A].link_rate = Some(RESERVE / 10);
+        let says_so = |stage: &mut Stage| {
+            keelway_marks::take_marks();
+            stage.run_for(ms(600_000))?;
+            Ok::<_, Failure>(keelway_marks::take_marks().contains("core.repair_awaits_consent"))
+        };
+        expect(!says_so(&mut stage)?, "a whole committee needs no consent")?;
+        stage.kill(C);
+        expect(says_so(&mut stage)? && !says_so(&mut stage)?, "the leader says so once")?;
+        stage.hosts[A].link_rate = None;
+        let consent = move_to(&stage, root(), 0, &[A, B, E]).sign(&stage.roster.owner);
+        expect(order(&mut stage, root(), &[A, B, E], vec![consent])?, "the order is taken")?;
+        stage.await_members(root(), |members| members == [A, B, E])
+    });
 }

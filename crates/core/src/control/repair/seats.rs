@@ -108,7 +108,7 @@ impl Review<'_> {
     /// go and no other node may take its place.
     fn approvable_plan(
         &mut self,
-        lead: &Lead,
+        lead: &mut Lead,
         replica: &Replica,
         scale: Scale,
         tidy: bool,
@@ -135,6 +135,8 @@ impl Review<'_> {
                 }
             }
         }
+        lead.care.has_asked_for_consent = !caps.is_empty()
+            && (lead.care.has_asked_for_consent || self.asks_for_consent(lead, replica, host));
         let nodes = |members: &[Member]| Vec::from_iter(members.iter().map(|member| member.node));
         let is_hopeless = |host: &mut Host| {
             matches!(
@@ -151,6 +153,18 @@ impl Review<'_> {
                 if lacks_room { "a newcomer has no room" } else { "the members cannot approve the move" };
             (Plan { members: nodes(present), newcomers: Vec::new() }, why)
         })
+    }
+
+    /// Names the move that needs consent, unless that would only even out the seats.
+    fn asks_for_consent(&self, lead: &Lead, replica: &Replica, host: &mut Host) -> bool {
+        let Some((plan, why)) = self.plan(lead, replica, (Scale::Seats, false), &[], host) else {
+            return false;
+        };
+        let name = |node| host.nodes.get(node).map_or_else(|| node.to_string(), |info| info.name.clone());
+        let to = Vec::from_iter(plan.members.iter().map(name)).join(",");
+        mark("core.repair_awaits_consent");
+        host.out.event(Event::AwaitsConsent { committee: replica.committee, why, to });
+        true
     }
 
     /// A chosen member that is let go never comes back, and it may seem absent only because it has not been asked
