@@ -18,3 +18,7 @@ A first patch excused everything below such a floor. To compare the two, each de
 With `--recoveries 2 --seconds 20 --power-cuts`, TypeScript's readers of an app got entry 5 first, in two runs of three on a crowded host. That has another cause. Node.js took up to 4 s to start, so the first read began after a trim, and rightly started at the earliest entry that was left. In all five records that were traced, the trim came before that reader's first entry of any namespace.
 
 The judge is unchanged here. The load now changes no policy until each reader of the app has had an entry. Without that wait 4 of 7 runs of the load above broke a `gap-free` check, and with it none of 12.
+
+## Both excuses were too wide
+
+The judge [now demands](../strict-checks.md) that the recovery lost the very trim that had set the floor. The load no longer waits for its readers, and the judge demands that each starts at entry 1, or at the floor of a trim that was sent before it began.
