@@ -216,35 +216,56 @@ test("a chain of handovers that comes in parts is put together", async (t) => {
   assert.deepEqual([left, parts], [[], 4]);
 });
 
-/** Sends so many writes to a node that has room for 20, and whose receipts come `slowMs` late. */
+/**
+ * Sends so many writes to a node that has room for 20, and whose receipts come `slowMs` late.
+ * The client's clock stands while the real node works, so it counts only the client's own waits.
+ */
 async function sendBacklog(t: TestContext, count: number, slowMs: number) {
-  let [open, requests] = [0, 0];
+  const STEP_MS = 10;
+  let [open, unanswered, requests, now] = [0, 0, 0, 0];
   let deliver: (reply: Reply) => void;
-  const { bus, ns } = await behind(t, {
+  const late: [number, Reply & { kind: "verdicts" }][] = [];
+  const { bus, ns, left } = await behind(t, {
     request(request, answer) {
       deliver = answer;
       if (request.kind !== "write") return [request];
       requests++;
-      if (open < 20) return (open++, [request]);
+      if (open < 20) return (open++, unanswered++, [request]);
       answer({ kind: "declined", tag: request.tag, why: { kind: "busy", retryMs: 100 } });
       return [];
     },
     reply(reply) {
-      if (reply.kind === "declined") open--;
+      if (reply.kind === "declined") [open, unanswered] = [open - 1, unanswered - 1];
       if (reply.kind !== "verdicts") return [reply];
-      setTimeout(() => ((open -= reply.verdicts.length), deliver(reply)), slowMs);
+      unanswered -= reply.verdicts.length;
+      late.push([now + slowMs, reply]);
       return [];
     },
   });
-  // They need a round trip for each 20, however long a crowded host makes those.
-  const patient = { timeoutMs: 280_000, lifetimeMs: 280_000 };
-  (await Promise.all(Array.from({ length: count }, () => bus.write(ns, "bid", patient)))).forEach(saved);
+  const began = performance.now();
+  t.mock.method(performance, "now", () => began + now);
+  const timer = setInterval(() => {
+    if (unanswered === 0) now += STEP_MS;
+    while (late[0] && late[0][0] <= now) {
+      const [, reply] = late.shift()!;
+      open -= reply.verdicts.length;
+      deliver(reply);
+    }
+  }, STEP_MS);
+  t.after(() => clearInterval(timer));
+  // Deadlines go by the nodes' clocks, which run on.
+  const terms = { timeoutMs: 30_000, lifetimeMs: 280_000 };
+  (await Promise.all(Array.from({ length: count }, () => bus.write(ns, "bid", terms)))).forEach(saved);
   assert(requests < 3 * count, `${requests} requests`);
+  const trips = now / (slowMs + STEP_MS);
+  assert(trips <= (3 * count) / 20, `${trips} round trips`);
+  assert.deepEqual(left, []);
 }
 
 test("a backlog for a full node waits in the client", (t) => sendBacklog(t, 1000, 0));
 
-test("a slow node that owes answers is not probed for room", (t) => sendBacklog(t, 60, 2000));
+// After two seconds the client would leave it.
+test("a slow node that owes answers is not probed for room", (t) => sendBacklog(t, 60, 1500));
 
 test("a client stays with a node that holds its write, until half of its time-out is gone", async (t) => {
   let questions = 0;
