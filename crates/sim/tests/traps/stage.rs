@@ -52,7 +52,7 @@ pub fn with_seed<T>(seed: u64, make: impl FnOnce() -> T) -> T {
     made
 }
 
-/// The script passes. One that keeps pages runs again with some dropped, and then only the judge decides.
+/// The script passes. One that keeps pages runs again with some dropped.
 #[track_caller]
 pub fn holds(script: impl Fn() -> Verdict) {
     let outer = PAGES.replace(Pages::Ordinary);
@@ -148,7 +148,12 @@ pub fn unannounced(test: impl FnOnce()) {
 }
 
 pub fn expect(is_so: bool, what: &'static str) -> Verdict {
-    if is_so || PAGES.get() == Pages::DroppedAnyway { Ok(()) } else { Err(Failure::Unexpected(what)) }
+    if is_so { Ok(()) } else { Err(Failure::Unexpected(what)) }
+}
+
+/// As [`expect`], for a wait or a gap that a dropped page may rightly cause.
+pub fn expect_while_pages_are_kept(is_so: bool, what: &'static str) -> Verdict {
+    expect(is_so || PAGES.get() == Pages::DroppedAnyway, what)
 }
 
 /// The first committee, when there is only one.

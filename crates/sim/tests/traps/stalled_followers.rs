@@ -35,7 +35,10 @@ fn a_follower_that_stalls_is_left_within_half_a_second() {
     holds(|| {
         for (node, span_ms) in [(LONE, 500), (LONE, 70), (LONE, 1_200), (B, 200), (D, 200)] {
             let mut rush = rush()?;
-            expect(stall(&mut rush, node, span_ms)? <= ms(500).min(ms(span_ms + 100)), LEFT)?;
+            expect_while_pages_are_kept(
+                stall(&mut rush, node, span_ms)? <= ms(500).min(ms(span_ms + 100)),
+                LEFT,
+            )?;
             rush.stage.end()?;
         }
         Ok(())
@@ -49,7 +52,7 @@ fn a_killed_follower_is_left_at_once() {
         rush.stage.kill(LONE);
         let longest @ Longest { writer, reader } = rush.go_on(700)?;
         println!("{longest:?}");
-        expect(writer.max(reader) <= ms(150), LEFT)?;
+        expect_while_pages_are_kept(writer.max(reader) <= ms(150), LEFT)?;
         rush.stage.end()
     });
 }
@@ -88,9 +91,12 @@ fn readers_come_and_go(seed: u64) -> Verdict {
             return Err(Failure::Unexpected("each revocation is saved"));
         };
         let reading = rush.stage.reading(reader);
-        let is_exact =
-            [0, revoked_at - 1].contains(&reading.at) && reading.end == Some(Err(ReadError::NotReader));
-        expect(is_exact, "a reader that has begun gets all before its revocation, and no more")?;
+        let has_ended = reading.at < revoked_at && reading.end == Some(Err(ReadError::NotReader));
+        expect(has_ended, "a reader ends before its revocation")?;
+        expect_while_pages_are_kept(
+            [0, revoked_at - 1].contains(&reading.at),
+            "one that has begun gets all before it",
+        )?;
     }
     rush.stage.end()
 }

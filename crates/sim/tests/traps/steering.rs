@@ -113,7 +113,7 @@ fn bidders_who_follow_gather_at_one_hub_with_nothing_late_or_sent_twice() {
             waited.push(2 + crowd.bids.len() as u64 - last.unwrap_or(0).max(2));
         }
         expect(crowd.hub().1 >= GATEWAYS.len() - 1, "all are at one hub, unless their order keeps them")?;
-        expect(
+        expect_while_pages_are_kept(
             waited[4..].iter().all(|bids| *bids <= waited[4..8].iter().max().unwrap() + 2),
             "no follow trails more",
         )?;

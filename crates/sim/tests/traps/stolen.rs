@@ -66,7 +66,10 @@ fn readers_keep_up_while_every_node_is_paused_now_and_then() {
         holds(|| {
             let [writers, readers] = waits(seed, 0.1)?.map(p99);
             println!("P99 writers {writers} ms, readers {readers} ms");
-            expect(readers <= writers * 5 / 4 + 20, "readers wait at most a quarter longer, and 20 ms")
+            expect_while_pages_are_kept(
+                readers <= writers * 5 / 4 + 20,
+                "readers wait at most a quarter longer, and 20 ms",
+            )
         })
     });
 }

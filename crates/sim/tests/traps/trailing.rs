@@ -75,8 +75,8 @@ fn readers_keep_up_within(
     }
     println!("LONGEST writers {} ms, readers {} ms", longest.0, longest.1);
     expect(open.is_empty(), "all bids are saved")?;
-    expect(longest.0.max(longest.1) <= most_ms, SOON)?;
-    expect(longest.1 <= longest.0 * 5 / 4 + 20, KEEP_UP)?;
+    expect_while_pages_are_kept(longest.0.max(longest.1) <= most_ms, SOON)?;
+    expect_while_pages_are_kept(longest.1 <= longest.0 * 5 / 4 + 20, KEEP_UP)?;
     stage.mend();
     stage.end()
 }
@@ -114,7 +114,7 @@ fn without_a_gap((mut stage, readers): (Stage, Vec<Id>), fault: impl Fn(&mut Sta
         fills.set(fills.get() + stage.take_letters().iter().filter(|one| one.kind == "HowFar").count());
         fault(stage, now)
     });
-    expect(fills.get() == 0, NO_GAP).and(verdict)
+    expect_while_pages_are_kept(fills.get() == 0, NO_GAP).and(verdict)
 }
 
 fn member_fails(member: usize, fail: fn(&mut World, usize)) {
@@ -262,7 +262,7 @@ fn relay_fails(fail: fn(&mut World, usize), within_ms: u64) -> Verdict {
     bid_for(&mut stage, within_ms - 20)?;
     let others = GATEWAYS.zip(readers).filter(|(node, _)| *node != relay).map(|(_, reader)| reader);
     expect(is_live(&mut stage, &Vec::from_iter(others))?, GO_ON)?;
-    expect(count_sent(&mut stage, B, "HowFar") == 0, NO_GAP)?;
+    expect_while_pages_are_kept(count_sent(&mut stage, B, "HowFar") == 0, NO_GAP)?;
     stage.release(B);
     stage.restart(relay);
     stage.end()
