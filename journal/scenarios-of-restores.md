@@ -17,4 +17,4 @@
 | Vouching for copies | `a_known_copy_takes_no_vouch` |
 | Snapshots that are put back in place | The script `lost-backup-replaces-saved-writes`. Those that no node notices are the first of [the four cases](../docs/guarantees.md#old-disks) |
 
-Thirteen random restores that failed then are in `restores_that_have_failed_pass`. Their stories have changed since, so they prove little.
+Thirteen random restores that failed then were kept as tests for a while. Their stories changed, so they proved little, and are deleted.

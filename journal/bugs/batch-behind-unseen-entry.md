@@ -9,4 +9,4 @@ Raft had just added an entry with a configuration, while a restarted member was 
 
 A leader now makes a batch only when its slots reach the end of Raft's log. That delays such a batch by one turn. No rule for judging a batch has changed, so the model is as it was.
 
-The test is `a_leader_makes_no_batch_behind_an_entry_that_has_no_slot`, which runs that seed. It has no directed trap yet, so a change to the nodes' timing can blunt it. Removing recent rules one by one was a false trail: three of them made the seed pass, but only by changing its timing.
+The test is `a_leader_makes_no_batch_behind_a_rejoin_that_its_clearance_has_just_appended`. Removing recent rules one by one was a false trail: three of them made the seed pass, but only by changing its timing.

@@ -12,4 +12,4 @@ Storm 950019215 then reached the same panic with a committed batch, on a node th
 
 In 0.6.0 it then waited at that batch for ever, in silence, and never gave way to the new key. A model found that by reading. It now applies what comes before, logs the rejection once, and gives way.
 
-The tests are `a_dormant_seat_does_not_judge_a_faulty_leaders_last_batch`, `a_dormant_seat_that_finds_a_committed_batch_invalid_gives_way`, and `a_dormant_seat_rejects_no_committed_batch`, which is only that seed. The fix costs nothing.
+The tests are `a_dormant_seat_does_not_judge_a_faulty_leaders_last_batch` and `a_dormant_seat_that_finds_a_committed_batch_invalid_gives_way`. The fix costs nothing.

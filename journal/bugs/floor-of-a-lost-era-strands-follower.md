@@ -9,4 +9,4 @@ A floor is a bare number, so the new read has no era to hold against the next on
 
 A reader that a trim cuts off already asks for a head. Its client now keeps the floor with that head's era, and takes its next read from that number for one from a cursor. That read ends as `diverged` if the place is lost. It costs nothing. A floor that is handed to another process is still a bare number, and `earliest` is the safe start there.
 
-The tests are `a_follower_that_starts_at_a_floor_hears_of_a_recovery` and `a_read_from_the_floor_that_ended_the_last_hears_of_a_loss`, which both failed without the fix, and `test_a_floor_and_a_start_past_the_resume_are_places_in_their_eras`.
+The tests are `a_read_from_the_floor_that_ended_the_last_hears_of_a_loss`, which failed without the fix, and `test_a_floor_and_a_start_past_the_resume_are_places_in_their_eras`.

@@ -7,4 +7,4 @@ The simulator found it, in restore 480021214, where a joint committee found no l
 
 The entry that ends the move was lost with three of the five outgoing members' disks. One came back as an unmarked image, which a plan takes for sound, so the stewards had to give the committee up. They did not, since the simulator had seen that entry and counted only the incoming members.
 
-It now counts the outgoing members until the end of the move is certified, which costs the product nothing. The seed failed before that, and `restores_that_have_failed_pass` keeps it.
+It now counts the outgoing members until the end of the move is certified, which costs the product nothing. The seed failed before that.

@@ -14,4 +14,4 @@ Restore seed 710011457 ended with "find no leader". The committee's moves, which
 
 A decree in force that keeps a committee is now a third proof against each earlier decree that would have ended it. It applies only to decrees that no node, backup or roster holds, so nothing of that era is left to lose.
 
-The test is `a_plan_replaces_a_moved_committee_whose_members_all_return_from_before_the_move`.
+The test is `a_remembered_decree_does_not_hide_the_loss_of_a_committee_that_a_later_one_has_kept`.

@@ -26,4 +26,4 @@ In the rest, the simulated operators did not follow the manual, or the judge's b
 | `status` asked for a vouch, since the recovered roster listed disks of an earlier round, and nobody gave one | They vouch if every node that it names has had another disk, and also for a node that was put back before all its eras began | 5466, 13839, 32728, 34813 |
 | An interrupted `apply` was not repeated, so the roster stayed frozen | They repeat each one that began an era | 38464, 39773, 75306 |
 
-The test is `restores_that_have_failed_pass`. A change to the nodes can change a seed's story, so each fault of the product has a script too.
+A change to the nodes changes a seed's story, so each fault of the product has a script, and no seed is kept as a test.

@@ -326,25 +326,18 @@ mod tests {
         crowd_nodes: 50,
     };
 
-    /// How many such queries a new connection gets to open.
-    fn fill(sessions: &mut Sessions, query: Query) -> usize {
-        let asker = Asker::direct(PublicKey([0; 32]), Session(sessions.len() as u64));
+    fn query(session: Session, tag: Tag, query: Query) -> Open {
+        let asker = Asker::direct(PublicKey([0; 32]), session);
         let what = What::Query(Arc::new(Question { ns: NsId([0; 32]), token: None, query }));
-        let open = |tag| {
-            Open::new(
-                Ask {
-                    asker,
-                    tag,
-                    bytes: OVERHEAD_BYTES,
-                    came_at: Duration::ZERO,
-                    is_checked: true,
-                    what: what.clone(),
-                },
-                tag,
-                "00/0".parse().unwrap(),
-            )
-        };
-        sessions.greet(asker.session);
+        let ask = Ask { asker, tag, bytes: OVERHEAD_BYTES, came_at: Duration::ZERO, is_checked: true, what };
+        Open::new(ask, tag, "00/0".parse().unwrap())
+    }
+
+    /// How many such queries a new connection gets to open.
+    fn fill(sessions: &mut Sessions, asked: Query) -> usize {
+        let session = Session(sessions.len() as u64);
+        sessions.greet(session);
+        let open = |tag| query(session, tag, asked);
         (0..).take_while(|tag| sessions.admit(open(*tag), &LIMITS, Duration::ZERO).is_some()).count()
     }
 
@@ -371,6 +364,21 @@ mod tests {
             sessions.remove((Session(0), tag as Tag), false);
         }
         assert!(sessions.clients[&Session(0)].open.capacity() <= KEPT_SLOTS);
+    }
+
+    #[test]
+    fn a_session_is_not_refunded_for_what_a_closed_one_of_its_number_had_asked() {
+        let (mut sessions, session) = (Sessions::default(), Session(0));
+        let open = |order| query(session, order, Query::TIME);
+        sessions.greet(session);
+        sessions.charge(&open(1));
+        sessions.close(session);
+        sessions.greet(session);
+        sessions.charge(&open(2));
+        sessions.refund(&open(1));
+        assert_eq!(sessions.clients[&session].bytes, open(2).session_bytes());
+        sessions.refund(&open(2));
+        assert_eq!((sessions.clients[&session].bytes, sessions.bytes), (0, 0));
     }
 
     #[test]

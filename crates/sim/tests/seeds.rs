@@ -21,35 +21,3 @@ fn a_seed_gives_the_same_trace_again_with_every_signature_checked() {
     assert_eq!(first, again);
     assert_ne!(first[0].trace_hash, first[1].trace_hash);
 }
-
-#[test]
-fn no_fill_goes_below_a_floor_that_was_told() {
-    run(320_009_858, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
-}
-
-#[test]
-fn a_gateway_refunds_only_what_it_has_charged() {
-    for seed in [420_067_197, 420_074_971] {
-        run(seed, Detail::Nothing).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    }
-}
-
-#[test]
-fn no_client_calls_an_honest_certificate_false() {
-    run(420_095_735, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
-}
-
-#[test]
-fn a_leader_makes_no_batch_behind_an_entry_that_has_no_slot() {
-    run(440_019_104, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
-}
-
-#[test]
-fn a_dormant_seat_rejects_no_committed_batch() {
-    run(950_019_215, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
-}
-
-#[test]
-fn a_storm_takes_only_a_minoritys_data() {
-    run(1_100_018_967, Detail::Nothing).unwrap_or_else(|why| panic!("{why}"));
-}

@@ -268,10 +268,6 @@ impl Lead {
                 mark("core.trim_overtaken");
                 continue;
             }
-            if matches!(op, Op::Trim { ns, .. } if !replica.owns(ns)) && rule("core.trims_follow_the_births")
-            {
-                continue;
-            }
             let Ok(leaf) = replica.check_op(&op, draft.index, host.version()) else {
                 mark("core.op_overtaken");
                 continue;

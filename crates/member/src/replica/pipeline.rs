@@ -69,7 +69,7 @@ impl Replica {
     /// which has no slot yet.
     pub(crate) fn may_propose(&self) -> bool {
         let has_all = self.applied + self.slots.len() as Index == self.raft.last_index();
-        self.is_checked() && has_all && self.raft.can_propose()
+        self.is_checked() && (has_all || !rule("core.batches_follow_every_slot")) && self.raft.can_propose()
     }
 
     pub fn unchecked_batches(&self) -> usize {

@@ -76,7 +76,7 @@ impl Earlier {
         let overruled = Vec::from_iter(remembered.filter(|decree| is_overruled(decree, directory)));
         let stands = |(decree, _): &&(Decree, _)| {
             let is_dropped = proofs.rule_out(decree)
-                || overruled.contains(&decree)
+                || (overruled.contains(&decree) && rule("recover.kept_committees_overrule_decrees"))
                 || self.never_applied.contains(&decree.era);
             is_dropped.then(|| mark("recover.decree_was_abandoned")).is_none()
         };

@@ -165,20 +165,22 @@ fn a_later_eras_word_on_strangers_stands() {
 
 #[test]
 fn a_lost_close_keeps_the_namespace_shut_until_its_owners_say_which() {
-    let lot = History::created("lot").written(1, b"bid");
-    let shut = lot.clone().changed(resume(1, false));
-    for close in [Change::Close, Change::CloseAt(Some(NOW)), Change::set([Setting::CloseBy(Some(NOW))])] {
-        let lost = lost_after(&lot, [close.clone(), ban()]);
-        assert_eq!(steps(&lot, 1, &lost), [resume(1, false), ban()]);
-        let shut = shut.clone().changed(ban());
-        assert_eq!((steps(&shut, 1, &lost), undecided(&shut, &lost)), (vec![], vec![close]));
-        assert_eq!(steps(&shut, 2, &lost), [resume(2, false)], "a second recovery decides nothing");
-        for word in [Change::Close, Change::CloseAt(None)] {
-            assert_eq!(steps(&shut.clone().changed(word), 1, &lost), [resume(1, true)]);
+    keelway_marks::fails_without("resume-waits-for-decisions", || {
+        let lot = History::created("lot").written(1, b"bid");
+        let shut = lot.clone().changed(resume(1, false));
+        for close in [Change::Close, Change::CloseAt(Some(NOW)), Change::set([Setting::CloseBy(Some(NOW))])] {
+            let lost = lost_after(&lot, [close.clone(), ban()]);
+            assert_eq!(steps(&lot, 1, &lost), [resume(1, false), ban()]);
+            let shut = shut.clone().changed(ban());
+            assert_eq!((steps(&shut, 1, &lost), undecided(&shut, &lost)), (vec![], vec![close]));
+            assert_eq!(steps(&shut, 2, &lost), [resume(2, false)], "a second recovery decides nothing");
+            for word in [Change::Close, Change::CloseAt(None)] {
+                assert_eq!(steps(&shut.clone().changed(word), 1, &lost), [resume(1, true)]);
+            }
         }
-    }
-    let closed = lot.changed(Change::CloseAt(Some(Time(100))));
-    assert_eq!(steps(&closed, 1, &lost_after(&closed, [Change::Close])), [resume(1, true)]);
+        let closed = lot.changed(Change::CloseAt(Some(Time(100))));
+        assert_eq!(steps(&closed, 1, &lost_after(&closed, [Change::Close])), [resume(1, true)]);
+    });
 }
 
 #[test]

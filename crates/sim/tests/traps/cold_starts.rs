@@ -671,3 +671,38 @@ fn neither_a_list_from_before_the_members_sat_nor_a_retired_node_holds_up_a_move
         stage.move_to(root(), &[A, B, D])
     });
 }
+
+#[test]
+fn a_leader_makes_no_batch_behind_a_rejoin_that_its_clearance_has_just_appended() {
+    let script = |checked_for_us| {
+        let mut stage = Stage::new()?;
+        stage.open_roster(A)?;
+        stage.run_for(ms(10_000))?;
+        stage.tell(
+            "the leader waits for the outsiders to clear its followers, and B's second rejoin for a commit",
+        );
+        (D..=G).for_each(|node| stage.freeze(node));
+        let plant = |stage: &mut Stage| {
+            let bid = stage.signed_bid("a bid", 30_000);
+            stage.plant(A, &bid);
+        };
+        for rebooted in [&[B, C][..], &[B]] {
+            rebooted.iter().for_each(|node| stage.cut_power(*node));
+            rebooted.iter().for_each(|node| stage.start(*node));
+            plant(&mut stage);
+            stage.run_for(ms(20))?;
+        }
+        stage.tell("it finds their answers beside a bid that has been checked");
+        plant(&mut stage);
+        stage.run_for(keelway_sim::us(checked_for_us))?;
+        stage.freeze(A);
+        (D..=G).for_each(|node| stage.thaw(node));
+        stage.run_for(ms(5))?;
+        stage.thaw(A);
+        stage.bid(A, "afterwards")?;
+        stage.end()
+    };
+    needs("core.batches_follow_every_slot", "rejects an honest batch", || {
+        [0, 10, 30, 100, 300].into_iter().try_for_each(script)
+    });
+}

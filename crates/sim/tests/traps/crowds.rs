@@ -99,6 +99,11 @@ fn a_relay_that_keeps_pages_back_is_replaced() {
 fn a_relay_that_forges_pages_is_replaced_before_a_reader_sees_one() {
     let script = |member| {
         let (mut stage, readers) = tree(member, 2)?;
+        stage.tell(
+            "large pages use up each gateway's checks of its member, which would catch the forgery too",
+        );
+        let (user, ns, bidder) = (stage.via(A), stage.app.ns, stage.bidder.clone());
+        (0..2).try_for_each(|_| stage.save(user, ns, &bidder, Action::data(vec![7; 400 << 10])).map(drop))?;
         stage.hosts[D].forges = Some((b"a price", b"a fraud"));
         keep_bidding(&mut stage)?;
         expect(is_live(&mut stage, &readers)?, "the tree heals")?;
@@ -108,11 +113,7 @@ fn a_relay_that_forges_pages_is_replaced_before_a_reader_sees_one() {
         )?;
         stage.end()
     };
-    for member in [A, B] {
-        needs_beside("gateway.members_pages_are_checked", "core.relays_are_checked", "do not match", || {
-            script(member)
-        });
-    }
+    needs_at_each_member("core.relays_are_checked", "do not match", script);
 }
 
 #[test]

@@ -171,11 +171,12 @@ fn a_kill_undoes_only_the_last_seconds_of_a_long_cleaning() {
         let mut stage = Stage::with(plan)?;
         let (user, kept) = (stage.via(A), stage.app_under(root()));
         stage.create(A, &kept)?;
-        // Every later segment stays mostly in use.
+        // Every later segment stays mostly in use. Each checkpoint gives the cleaner rows of its own.
         for _ in 0..100 {
             stage.bid(A, "to be deleted")?;
             stage.save(user, kept.ns, &kept.owner, Action::data(vec![7; 1_000]))?;
             stage.run_for(ms(300))?;
+            (0..3).for_each(|node| _ = stage.command(node, keelway_core::Command::Checkpoint));
         }
         stage.change(Change::Delete)?;
         let disk = stage.hosts[C].memory.disk();
@@ -192,8 +193,6 @@ fn a_kill_undoes_only_the_last_seconds_of_a_long_cleaning() {
         stage.hosts[C].memory.crash();
         expect(live_bytes() <= earlier, "the work stands")
     };
-    // Each update gives the cleaner rows of its own.
-    let script = || keelway_marks::without_rule("core.light_updates_wait", script);
     // A pass of erasure makes a checkpoint of its own, and takes every other step.
     needs("core.cleaning_is_checkpointed", "the work stands", || {
         keelway_marks::without_rule("core.dropped_bytes_are_erased", script)

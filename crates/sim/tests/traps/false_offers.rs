@@ -1,13 +1,14 @@
 //! A leader that offers a false history, or false members, gains nothing.
 
 use crate::damage::{lose_rows, unaware};
+use crate::seizures;
 use crate::stage::*;
 use crate::stored_heads::{drop_heads, rows, stored_head};
 use borsh::BorshDeserialize;
 use keelway_core::Command;
 use keelway_format::{Handover, Member, Move, Prefix, Seq, Time, decode, encode};
 use keelway_raft::Base;
-use keelway_sim::{Failure, Plan, ms};
+use keelway_sim::{Failure, Plan, World, ms};
 use keelway_store::Changes;
 
 const NOTHING: &str = "the member stores nothing of it";
@@ -305,5 +306,51 @@ fn a_newcomer_whose_leader_leaves_out_a_namespace_gets_no_vote_until_it_has_hear
             stage.insist("the move", |world| world.replica(C, root()).is_none())?;
             expect(size(&stage, D) == last, "D holds the auction")
         });
+    });
+}
+
+#[test]
+fn a_true_offer_carries_the_approvals_of_a_move_that_waits_for_its_member() {
+    const TAKES: &str = "C takes the joint charter";
+    needs("core.offers_carry_approvals", TAKES, || {
+        let mut stage = with_c_behind()?;
+        stage.create(A, &stage.roster.clone())?;
+        stage.run_for(ms(20_000))?;
+        stage
+            .tell("A and B commit a move that C would not approve, and B stops before its charter is signed");
+        let consent = seizures::move_to(&stage, root(), 0, &[A, D, E]).sign(&stage.roster.owner);
+        let nodes = [A, D, E].map(|node| stage.key_of(node)).to_vec();
+        stage.command(A, Command::Consent { committee: root(), consents: vec![consent] });
+        expect(stage.command(A, Command::Move { committee: root(), nodes }), "the order is taken")?;
+        let joint = |world: &World, node| {
+            world.replica(node, root()).filter(|one| one.generation == 1).map(|one| one.applied)
+        };
+        stage.demand("the move begins", |world| joint(world, A).is_some())?;
+        let before = joint(&stage, A);
+        stage.demand("it is committed", |world| joint(world, A) > before)?;
+        stage.kill(B);
+        stage.cut(&[C], &[D, E, F, G]);
+        stage.start(C);
+        expect(stage.run_until(ms(10_000), |world| joint(world, C).is_some())?, TAKES)
+    });
+}
+
+#[test]
+fn a_newcomer_that_has_yet_to_catch_up_loads_no_namespace_for_its_leader() {
+    const ASLEEP: &str = "nothing is awake on D";
+    needs("core.empty_replicas_warm_nothing", ASLEEP, || {
+        let mut stage = Stage::new()?;
+        stage.hosts[A].withholds = vec!["Fetched"];
+        let nodes = [A, B, D].map(|node| stage.key_of(node)).to_vec();
+        stage.command(A, Command::Move { committee: root(), nodes });
+        stage.demand("D has a seat", |world| world.replica(D, root()).is_some())?;
+        stage.run_for(ms(100))?;
+        let envelope = (root(), stage.member(A), Member { number: 3, ..stage.member(D) });
+        let ns = encode(&stage.app.ns);
+        stage.forge((A, D), envelope, "Warm", &ns);
+        stage.run_for(ms(100))?;
+        expect(stage.status(D).is_some_and(|status| status.namespaces_awake == 0), ASLEEP)?;
+        stage.hosts[A].withholds.clear();
+        stage.end()
     });
 }

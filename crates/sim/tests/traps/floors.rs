@@ -90,26 +90,32 @@ fn a_floor_outlasts_its_retention_restarts_and_catch_up() {
 
 #[test]
 fn nothing_goes_after_a_retention_is_lifted() {
-    needs_beside(
-        "core.heads_share_the_commits_flush",
-        "core.lifted_retention_drops_nothing",
-        "every entry is kept",
-        || {
-            let mut stage = Stage::new()?;
-            bids(&mut stage, 30)?;
+    const KEPT: &str = "every entry is kept";
+    let script = |is_look_held: bool| {
+        let mut stage = Stage::new()?;
+        bids(&mut stage, 30)?;
+        if is_look_held {
             stage.tell("the leader's look for entries past the retention is held up until that is lifted");
             stage.hold(A, Lane::Read);
             stage.change(keep_bytes(Some(2_000)))?;
             stage.run_for(ms(100))?;
-            stage.unnoticed(|stage| stage.change(keep_bytes(None)))?;
-            stage.release(A);
-            stage.run_for(ms(60_000))?;
-            for node in [A, B, C] {
-                expect(floor_under(&mut stage, node)? == 1, "every entry is kept")?;
-            }
-            stage.end()
-        },
-    );
+        } else {
+            stage.tell("the retention is lifted while the leader asks the others for their floors");
+            [B, C].into_iter().for_each(|node| stage.slow_down(A, node, ms(30)));
+            stage.take_letters();
+            stage.change(keep_bytes(Some(2_000)))?;
+            stage.insist("it asks", |world| world.take_letters().iter().any(|one| one.kind == "Fetch"))?;
+        }
+        stage.change(keep_bytes(None))?;
+        stage.release(A);
+        stage.run_for(ms(60_000))?;
+        for node in [A, B, C] {
+            expect(floor_under(&mut stage, node)? == 1, KEPT)?;
+        }
+        stage.end()
+    };
+    holds(|| script(true));
+    needs("core.lifted_retention_drops_nothing", KEPT, || script(false));
 }
 
 fn keep_for(max_age_ms: u64) -> Change {

@@ -121,25 +121,31 @@ fn a_reader_that_is_revoked_during_a_change_of_members_gets_every_entry_before()
 
 #[test]
 fn so_does_one_that_is_revoked_just_after_its_follow_is_granted_again() {
+    let script = |delay: Duration, is_gap_lost: bool| {
+        let (mut stage, _) = audience(Plan { read: ms(5), ..three_sites() }, [])?;
+        let (key, reader) = new_reader(&mut stage, E)?;
+        stage.tell("E's member freezes, bids land, and the revocation follows E to the next member");
+        stage.freeze(B);
+        large_bids(&mut stage, 5)?;
+        if is_gap_lost {
+            stage.tell("no member sends the stream its gap, so the reader must ask for that");
+            [A, C].into_iter().for_each(|member| stage.hosts[member].withholds = vec!["Page"]);
+        }
+        stage.demand("E leaves B", |world| {
+            world.status(E).is_some_and(|status| status.counters.requests_resent > 0)
+        })?;
+        stage.run_for(delay)?;
+        let revoked = revoke(&mut stage, &key)?;
+        stage.run_for(ms(if is_gap_lost { 8_000 } else { 3_000 }))?;
+        expect(stage.reading(reader).end == Some(Err(ReadError::NotReader)), "the reader is told")?;
+        expect(stage.reading(reader).at == revoked - 1, "it has every entry before its revocation")?;
+        stage.hosts.iter_mut().for_each(|host| host.withholds.clear());
+        stage.end()
+    };
+    let sweep = |is_gap_lost| (0..16).try_for_each(|step| script(us(500) * step, is_gap_lost));
+    holds(|| sweep(false));
     for rule in ["gateway.arrears_outlast_a_grant", "gateway.refused_ranges_wait_for_arrears"] {
-        needs_beside("gateway.streams_resume_at_their_cursor", rule, "every entry before", || {
-            (0..16).try_for_each(|step| {
-                let (mut stage, _) = audience(Plan { read: ms(5), ..three_sites() }, [])?;
-                let (key, reader) = new_reader(&mut stage, E)?;
-                stage.tell("E's member freezes, bids land, and the revocation follows E to the next member");
-                stage.freeze(B);
-                large_bids(&mut stage, 5)?;
-                stage.demand("E leaves B", |world| {
-                    world.status(E).is_some_and(|status| status.counters.requests_resent > 0)
-                })?;
-                stage.run_for(us(500) * step)?;
-                let revoked = revoke(&mut stage, &key)?;
-                stage.run_for(ms(3_000))?;
-                expect(stage.reading(reader).end == Some(Err(ReadError::NotReader)), "the reader is told")?;
-                expect(stage.reading(reader).at == revoked - 1, "it has every entry before its revocation")?;
-                stage.end()
-            })
-        });
+        needs(rule, "every entry before", || sweep(true));
     }
 }
 

@@ -3,17 +3,6 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-/// The rules that still lack one. No other may join them.
-const WITHOUT_A_TRAP: [&str; 7] = [
-    "core.empty_replicas_warm_nothing",
-    "core.offers_carry_approvals",
-    "core.trims_follow_the_births",
-    "gateway.eras_start_routes_over",
-    "recover.charters_are_checked_again",
-    "recover.nodes_hold_the_decree_at_once",
-    "resume-waits-for-decisions",
-];
-
 /// Adds the names that the sources under `path` guard, and their other strings.
 fn gather(path: &Path, rules: &mut BTreeSet<String>, named: &mut BTreeSet<String>) {
     if path.is_dir() && !path.ends_with("target") {
@@ -36,5 +25,6 @@ fn gather(path: &Path, rules: &mut BTreeSet<String>, named: &mut BTreeSet<String
 fn every_rule_has_a_trap() {
     let (mut rules, mut named) = Default::default();
     gather(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap(), &mut rules, &mut named);
-    assert_eq!(Vec::from_iter(rules.difference(&named)), WITHOUT_A_TRAP);
+    let untested = Vec::from_iter(rules.difference(&named));
+    assert!(untested.is_empty(), "no test removes {untested:?}");
 }

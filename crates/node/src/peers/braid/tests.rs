@@ -255,7 +255,7 @@ async fn only_a_long_path_that_would_carry_more_gets_more_strands() {
     let others = [
         (Path { flying_packets: 0, unsent_bytes: 9_000, ..FULL }, 1),
         (
-            Path { window_packets: 160, flying_packets: 160, round_trip: Duration::from_millis(160), ..FULL },
+            Path { window_packets: 140, flying_packets: 140, round_trip: Duration::from_millis(140), ..FULL },
             1,
         ),
         (Path { round_trip: short, least_round_trip: short, ..FULL }, 400),

@@ -92,3 +92,31 @@ fn a_plan_finds_unlisted_members_while_the_recovered_roster_answers() {
         expect(matches!(planned, Err(keelway_recover::Error::NothingLost)), "nothing is lost")
     });
 }
+
+#[test]
+fn a_gateway_takes_the_outlooks_of_a_new_era_though_their_terms_are_lower() {
+    const FOLLOWS: &str = "the gateway learns who leads";
+    needs("gateway.eras_start_routes_over", FOLLOWS, || {
+        let mut stage = staged(two_committees(9), right())?;
+        (0..4).try_for_each(|turn| stage.make_leader(left(), [B, A][turn % 2]))?;
+        for via in D..=I {
+            stage.bid(via, "in a high term")?;
+        }
+        stage.settle()?;
+        stage.lose(&[B, C])?;
+        let plan = stage.recover()?;
+        let heirs = stage.heirs(&plan, left());
+        let via = (D..=I).find(|node| !heirs.contains(node)).expect("some node has no seat");
+        stage.judge_afresh();
+        stage.reopen(via, 1)?;
+        stage.bid(via, "in a low term")?;
+        let next = *heirs.iter().find(|node| stage.leader(left()) != Some(**node)).expect("it has followers");
+        stage.make_leader(left(), next)?;
+        (0..5)
+            .try_for_each(|_| stage.bid(via, "under the next leader").and_then(|_| stage.run_for(ms(500))))?;
+        stage.take_letters();
+        stage.bid(via, "straight to it")?;
+        let letters = stage.take_letters();
+        expect(letters.iter().find(|one| one.from == via).is_some_and(|one| one.to == next), FOLLOWS)
+    });
+}

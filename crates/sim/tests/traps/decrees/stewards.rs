@@ -313,3 +313,26 @@ fn a_plan_that_a_later_one_has_dropped_begins_no_era() {
         expect(matches!(stage.world.apply_plan(&first)?, Err(Error::PlanAgain(_))), "it says to plan again")
     });
 }
+
+#[test]
+fn a_remembered_decree_does_not_hide_the_loss_of_a_committee_that_a_later_one_has_kept() {
+    const REPLACED: &str = "the kept committee is replaced";
+    needs("recover.kept_committees_overrule_decrees", REPLACED, || {
+        let (mut stage, dropped) = with_a_dropped_plan(two_committees(9), right())?;
+        stage.carve_auction()?;
+        stage.move_to(left(), &[G, H, I])?;
+        stage.settle()?;
+        let backups = stage.backups(&[A])?;
+        stage.renew(&[G, H, I])?;
+        let earlier = vec![dropped.plan.proof()];
+        stage.recover_with(PlanInputs { earlier: earlier.clone(), ..Default::default() })?;
+        stage.move_to(left(), &[G, H, I])?;
+        stage.settle()?;
+        stage.tell("the auction's committee loses its disks, and the roster is recovered with it");
+        let mut backups = [backups, stage.backups(&[D])?].concat();
+        stage.renew(&[A, B, C, D, E, F])?;
+        backups.extend(stage.backups(&Vec::from_iter(stage.nodes()))?);
+        let planned = stage.world.plan_recovery(PlanInputs { backups, earlier, ..Default::default() })?;
+        expect(planned.is_ok_and(|plan| plan.plan.decree().replaces(&stage.child())), REPLACED)
+    });
+}

@@ -286,3 +286,44 @@ fn a_strangers_calls_do_not_slow_a_plan() {
         expect(answer == Answer::Decree(None), "the steward is answered at once")
     });
 }
+
+#[test]
+fn a_move_that_is_certified_after_the_plan_is_made_calls_for_another_plan() {
+    const STOPS: &str = "the plan is found out of date";
+    needs("recover.charters_are_checked_again", STOPS, || {
+        let mut stage = staged(two_committees(9), right())?;
+        stage.lose(&[A, B, C])?;
+        let backups = stage.backups(&[A])?;
+        let plan = stage.plan_with(PlanInputs { backups, ..Default::default() })?;
+        stage.tell("the committee comes back for long enough to carve the auction out and save a bid");
+        [A, B, C].into_iter().for_each(|node| stage.start(node));
+        stage.carve_auction()?;
+        stage.bid(D, "second")?;
+        stage.settle()?;
+        stage.lose(&[A, B, C])?;
+        expect(matches!(stage.world.apply_plan(&plan)?, Err(Error::PlanAgain(_))), STOPS)
+    });
+}
+
+#[test]
+fn a_survivor_that_is_put_back_during_the_checks_is_stopped_again_before_the_era_begins() {
+    needs("recover.nodes_hold_the_decree_at_once", OLD_ERA_SAVES, || {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.lose(&[B, C])?;
+        let (plan, image) = (stage.plan_with(PlanInputs::default())?, stage.hosts[A].memory.backup());
+        let (mut has_stored, mut image) = (false, Some(image));
+        let put_back = |world: &mut World, steps: &[&Step]| {
+            has_stored |= steps.iter().any(|step| matches!(step, Step::Store(_)));
+            let is_checking = has_stored && steps.iter().any(|step| matches!(step, Step::Holdings { .. }));
+            if let Some(image) = image.take_if(|_| is_checking) {
+                world.cut(&[A], &[D, E, F, G]);
+                world.restore_image(A, &image);
+                world.start(A);
+            }
+            Ok(!is_clear(steps))
+        };
+        let stopped = Meddler(&mut stage, put_back).apply_plan(&plan)?;
+        expect(matches!(stopped, Err(Error::Stopped(_))), "the tool goes on to begin the era")?;
+        expect(stage.replica(A, left()).is_none(), OLD_ERA_SAVES)
+    });
+}

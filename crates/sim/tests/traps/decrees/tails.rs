@@ -109,3 +109,36 @@ fn it_names_and_does_not_repeat_the_last_write_of_a_key_that_has_lost_its_right(
         )
     });
 }
+
+#[test]
+fn a_running_member_whose_index_lags_does_not_show_that_a_saved_write_never_was() {
+    holds(|| {
+        let mut stage = staged(two_committees(7), right())?;
+        stage.hold(C, keelway_core::Lane::Index);
+        stage.unnoticed(|stage| stage.bid(A, "second").and_then(|_| stage.run_for(ms(2))))?;
+        stage.isolate(&[B]);
+        stage.tell("C applies that bid and a later batch, and its backup has neither");
+        stage.run_for(ms(20))?;
+        let other = stage.app_under(left());
+        stage.create(A, &other)?;
+        stage.run_for(ms(50))?;
+        let backups = stage.backups(&[C])?;
+        stage.lose(&[A, C])?;
+        stage.lose_waiting();
+        stage.mend();
+        stage.recover_with(PlanInputs { backups, ..Default::default() })?;
+        stage.end_in(1, G, &["first", "second"])
+    });
+}
+
+#[test]
+fn a_survivors_last_write_is_kept_though_no_backup_has_a_roster() {
+    holds(|| {
+        let mut stage = Stage::new()?;
+        stage.settle()?;
+        let (user, app) = (stage.via(A), stage.app.clone());
+        let draft = Draft::data(app.ns, &app.owner, "saved");
+        recover_unheard(&mut stage, |stage| vec![stage.send(user, draft, ms(5_000))])?;
+        stage.end_in(1, G, &["saved"])
+    });
+}
