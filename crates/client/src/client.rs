@@ -16,7 +16,7 @@ use keelway_format::{
     Action, Certified, Change, Era, FirstPolicy, Grants, Hash, Head, NodeInfo, NsId, PolicyPage, PublicKey,
     Role, SecretKey, Setting, Time, Write,
 };
-use keelway_log::{PolicyTrail, audit};
+use keelway_log::{PolicyTrail, TrailError, audit};
 use keelway_protocol::{
     Access, Answer, Command, Doubt, Draft, Fault, GatheredId, Id, Outcome, Question, Read, ReadError, Trust,
     Tuning, Written,
@@ -407,14 +407,46 @@ impl Client {
         Ok(page)
     }
 
+    /// As [`Client::policy`], but a long one leaves out the trims that later ones have made needless. So it takes little
+    /// memory however often the namespace was trimmed.
+    pub async fn brief_policy(&self, ns: NsId, access: Access) -> Result<PolicyPage, ReadError> {
+        let Answer::Policy(page) = self.ask(ns, access, Question::BriefPolicy).await? else {
+            unreachable!("policy was asked for")
+        };
+        Ok(page)
+    }
+
+    /// What the certified policy entries add up to. It keeps none of them, and does not check their signatures again.
+    pub async fn policy_sum(&self, ns: NsId, access: Access) -> Result<keelway_log::Folded, ReadError> {
+        let Answer::PolicySum(sum) = self.ask(ns, access, Question::PolicySum).await? else {
+            unreachable!("a sum was asked for")
+        };
+        Ok(*sum)
+    }
+
     /// The policy at every number, replayed from the policy entries with all their signatures checked.
     pub async fn policy_trail(&self, ns: NsId, access: Access) -> Result<PolicyTrail, ReadError> {
-        let page = self.policy(ns, access).await?;
-        let directory = self.trust().directory().expect("it has just verified a page");
-        let replay = move || {
+        self.replay(self.policy(ns, access).await?, move |page, directory| {
             let mut trail = PolicyTrail::new(directory.network(), ns);
-            trail.add(&page, &directory).map(|_| trail).map_err(ReadError::BadPolicy)
-        };
+            trail.add(page, directory).map(|_| trail)
+        })
+        .await
+    }
+
+    /// The same from [`Client::brief_policy`].
+    pub async fn brief_trail(&self, ns: NsId, access: Access) -> Result<PolicyTrail, ReadError> {
+        self.replay(self.brief_policy(ns, access).await?, PolicyTrail::of_brief).await
+    }
+
+    async fn replay(
+        &self,
+        page: PolicyPage,
+        replay: impl FnOnce(&PolicyPage, &keelway_format::Directory) -> Result<PolicyTrail, TrailError>
+        + Send
+        + 'static,
+    ) -> Result<PolicyTrail, ReadError> {
+        let directory = self.trust().directory().expect("it has just verified a page");
+        let replay = move || replay(&page, &directory).map_err(ReadError::BadPolicy);
         tokio::task::spawn_blocking(replay).await.unwrap_or(Err(ReadError::Stopped))
     }
 

@@ -51,7 +51,7 @@ impl Client {
         access: Access,
         known: Option<Stamp>,
     ) -> Result<ClosingWatch, ReadError> {
-        let policy = self.policy(ns, access.clone()).await?;
+        let policy = self.brief_policy(ns, access.clone()).await?;
         let era = policy.head.certificate.statement.era();
         self.survey(&policy.entries, policy.head.item, era, access, known).await
     }

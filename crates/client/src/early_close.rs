@@ -64,7 +64,7 @@ impl Client {
                 Outcome::Refused(Refusal::Conflict { at }) => {
                     let doubt =
                         |why| Written { outcome: Outcome::Unknown(why), receipt: None, ..written.clone() };
-                    match self.policy(ns, access.clone()).await {
+                    match self.brief_policy(ns, access.clone()).await {
                         Ok(ref page) if let Some(saved) = saved_as(&page.entries, at, asked) => saved.clone(),
                         Err(ReadError::Timeout(why)) => return doubt(why),
                         Err(ReadError::Stopped) => return doubt(Doubt::Stopped),
@@ -117,7 +117,7 @@ impl Client {
         asked: &Change,
         to: Time,
     ) -> Result<Option<Reading>, ReadError> {
-        let policy = self.policy(ns, access).await?;
+        let policy = self.brief_policy(ns, access).await?;
         let head = &policy.head.item;
         let reading = Reading { era: Eras::of(&policy.entries).last(), seq: head.size };
         Ok(may_move_close(&policy.entries, (head.size, head.time), asked, to).then_some(reading))

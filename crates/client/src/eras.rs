@@ -92,7 +92,7 @@ impl Client {
         access: Access,
         open: bool,
     ) -> Result<(Era, Vec<Change>), ReadError> {
-        let policy = match self.ask(ns, access, Question::Policy).await {
+        let policy = match self.ask(ns, access, Question::BriefPolicy).await {
             Ok(Answer::Policy(policy)) => policy,
             Ok(_) => unreachable!("the policy was asked for"),
             // Only the withheld entries may name this key as an owner.

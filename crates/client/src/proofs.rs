@@ -201,7 +201,7 @@ impl Client {
         let mut first = 1;
         for tries in 0..TRIES {
             let is_ageing = tries == 2 && {
-                let entries = self.policy(read.ns, read.access.clone()).await?.entries;
+                let entries = self.brief_policy(read.ns, read.access.clone()).await?.entries;
                 let log = Log::restore(self.network(), read.ns, Default::default(), entries);
                 log.policy().is_some_and(|policy| policy.retention() != Retention::default())
             };

@@ -143,7 +143,7 @@ impl Context {
         let era = self.present_era(ns).await?;
         let eras = match point.era_in(ns) {
             Ok(Some(given)) if given < era => {
-                Eras::of(&self.client()?.policy(ns, self.access()?).await?.entries)
+                Eras::of(&self.client()?.brief_policy(ns, self.access()?).await?.entries)
             }
             _ => Eras::default(),
         };
@@ -208,9 +208,9 @@ impl Context {
         self.client()?.trust().directory().context("no node has been reached")
     }
 
-    /// A namespace's policy entries, with every signature and right checked here.
+    /// A namespace's policy entries but for spent trims, with every signature and right checked here.
     pub async fn trail(&self, ns: NsId) -> Result<PolicyTrail> {
-        let trail = self.client()?.policy_trail(ns, self.access()?).await?;
+        let trail = self.client()?.brief_trail(ns, self.access()?).await?;
         if trail.policy().is_none() {
             bail!(ReadError::NotFound);
         }

@@ -32,6 +32,11 @@ pub struct Folded {
 }
 
 impl Folded {
+    /// Their running hash, which a head holds.
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
     /// Takes in the next policy entry, which is not checked again.
     pub fn add(&mut self, entry: &Entry) {
         self.hash = next_policy_hash(&self.hash, &entry.leaf());

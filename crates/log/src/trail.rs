@@ -60,15 +60,30 @@ impl PolicyTrail {
         Ok(!page.more)
     }
 
+    /// The trail of a whole policy that lacks some spent trims, and whose running hash its fetch has therefore checked.
+    /// It cannot be taken further.
+    pub fn of_brief(page: &PolicyPage, directory: &Directory) -> Result<Self, TrailError> {
+        directory.verify_item(&page.head)?;
+        let mut trail = Self::new(directory.network(), page.head.item.ns);
+        trail.step(page)?;
+        trail.proved = Some((page.head.item, trail.entries.len()));
+        Ok(Self { era: page.head.certificate.statement.era(), ..trail })
+    }
+
+    fn step(&mut self, page: &PolicyPage) -> Result<(), BadEntry> {
+        for entry in prepare(page.entries.iter().cloned()) {
+            self.replay.step_policy(&entry, page.head.item.size)?;
+            self.entries.push(Entry { seq: entry.seq, time: entry.time, write: entry.write.write });
+        }
+        Ok(())
+    }
+
     fn fold(&mut self, page: &PolicyPage) -> Result<(), TrailError> {
         let head = &page.head.item;
         if head.size < self.replay.last {
             return Err(TrailError::Stale);
         }
-        for entry in prepare(page.entries.iter().cloned()) {
-            self.replay.step_policy(&entry, head.size)?;
-            self.entries.push(Entry { seq: entry.seq, time: entry.time, write: entry.write.write });
-        }
+        self.step(page)?;
         let fits =
             if page.more { !page.entries.is_empty() } else { self.replay.policy_hash == head.policy_hash };
         if fits { Ok(()) } else { Err(ProofError::BadEntries.into()) }

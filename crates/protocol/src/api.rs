@@ -260,6 +260,11 @@ pub enum Question {
     AnyHead,
     Head,
     Policy,
+    /// As `Policy`, but a long one leaves out each trim that the next policy entry, a trim too, goes as far as. So the
+    /// entries no longer give the head's hash. None is left out after an extension, where it would pass for data.
+    BriefPolicy,
+    /// As `Policy`, but only the entries' sum is kept.
+    PolicySum,
     /// As `Policy`, but the answer keeps only the entries that begin an era.
     Resumptions,
     /// One page of the policy entries from this number on. Only its head is proved.
@@ -277,6 +282,7 @@ pub enum Answer {
     Head(Certified<Head>),
     /// All the policy entries, as one page. Their running hash is the head's.
     Policy(PolicyPage),
+    PolicySum(Box<keelway_log::Folded>),
     Location(Box<Location>),
     /// The local clock, or the latest that it may be if that is earlier. The heads' times may be earlier than either.
     Doubt(Time),

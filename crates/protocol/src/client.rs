@@ -5,6 +5,7 @@ use crate::calls::{NEVER, Stage};
 use crate::eras::Height;
 use crate::job::Finished;
 use crate::link::{Fault, Link, Need};
+use crate::policy::Keep;
 use crate::queries::{Asker, HEAD, Open};
 use crate::read::{Access, ReadError};
 use crate::reads::Reads;
@@ -243,11 +244,14 @@ impl Client {
             Command::Read(read) => self.reads.open(link, id, read),
             Command::Consumed { bytes } => self.reads.consumed(link, id, bytes),
             Command::Ask { ns, access, question, timeout } => {
+                let policy = |access, keep| Open::policy(Asker::Caller(id), ns, access, keep, Some(timeout));
                 let open = match question {
                     Question::Head => Open::new(Asker::Caller(id), ns, HEAD, access),
                     Question::AnyHead => Open::new(Asker::Caller(id), ns, Query::TIME, Access::Public),
-                    Question::Policy => Open::whole_policy(Asker::Caller(id), ns, access, Some(timeout)),
-                    Question::Resumptions => Open::resumptions(Asker::Caller(id), ns, access, Some(timeout)),
+                    Question::Policy => policy(access, Keep::All),
+                    Question::BriefPolicy => policy(access, Keep::Brief),
+                    Question::PolicySum => policy(access, Keep::Sum),
+                    Question::Resumptions => policy(access, Keep::Resumptions),
                     Question::PolicyFrom(from) => {
                         Open::new(Asker::Caller(id), ns, Query::Policy { from }, access)
                     }
@@ -541,6 +545,7 @@ impl Client {
             }
             return Ok(());
         };
+        let sum = fetch.keeps_sum().then(|| Box::new(std::mem::take(&mut fetch.sum)));
         queries.calls.remove(tag);
         self.reads.view.raise(whole.head.item.ns, Height::of(&whole.head));
         self.link.progressed();
@@ -548,7 +553,8 @@ impl Client {
             Asker::Reader(id) => self.reads.policy(&mut self.link, id, &whole),
             Asker::Caller(id) => {
                 let exists = whole.head.item.size > 0;
-                let answer = exists.then_some(Answer::Policy(whole)).ok_or(ReadError::NotFound);
+                let answer = sum.map_or(Answer::Policy(whole), Answer::PolicySum);
+                let answer = exists.then_some(answer).ok_or(ReadError::NotFound);
                 self.link.emit(Event::Answered(id, answer));
             }
             _ => {}

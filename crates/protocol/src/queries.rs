@@ -8,7 +8,7 @@ use crate::eras::Height;
 use crate::link::{Fault, Link};
 use crate::nodes::Nodes;
 use crate::outcome::Doubt;
-use crate::policy::PolicyFetch;
+use crate::policy::{Keep, PolicyFetch};
 use crate::read::{Access, ReadError};
 use crate::view::View;
 use keelway_format::wire::{Query, Request, Tag};
@@ -107,16 +107,14 @@ impl Open {
     }
 
     /// Asks for every policy entry. Each page may take `timeout`.
-    pub fn whole_policy(asker: Asker, ns: NsId, access: Access, timeout: Option<Duration>) -> Self {
-        let policy = Some(Box::new(PolicyFetch::new(timeout)));
+    pub fn policy(asker: Asker, ns: NsId, access: Access, keep: Keep, timeout: Option<Duration>) -> Self {
+        let policy = Some(Box::new(PolicyFetch::new(keep, timeout)));
         Self { policy, ..Self::new(asker, ns, Query::Policy { from: 1 }, access) }
     }
 
     /// The same, for one who needs only the eras. It takes no memory for the other entries.
     pub fn resumptions(asker: Asker, ns: NsId, access: Access, timeout: Option<Duration>) -> Self {
-        let mut open = Self::whole_policy(asker, ns, access, timeout);
-        open.policy.iter_mut().for_each(|fetch| fetch.keeps_only_resumptions = true);
-        open
+        Self::policy(asker, ns, access, Keep::Resumptions, timeout)
     }
 
     /// Whether its answer may be large, and so be slow on a link that works.

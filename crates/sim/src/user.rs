@@ -347,7 +347,7 @@ impl World {
                 match &answer {
                     Ok(Answer::Head(head)) => self.told(id, head.item.size),
                     Ok(Answer::Policy(policy)) => self.told(id, policy.head.item.size),
-                    Ok(Answer::Location(_) | Answer::Doubt(_)) => {}
+                    Ok(Answer::PolicySum(_) | Answer::Location(_) | Answer::Doubt(_)) => {}
                     Err(error) => self.read_failed(user, id, error),
                 }
                 self.calls.open.remove(&id);

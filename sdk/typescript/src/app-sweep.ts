@@ -69,7 +69,7 @@ export class Sweeper {
   }
 
   async history(ns: string): Promise<History> {
-    return new History(await this.client.policy(ns, this.as));
+    return new History((await this.client.wholePolicy(ns, this.as)).entries);
   }
 
   /** As of now, or later. Calls that run together share a reading, and an unchanged catalog gives the same object. */

@@ -712,7 +712,7 @@ export class Client {
   /** Every entry that bears on who may do what, without payloads, and proved to be all. */
   async policy(ns: string, options: AccessOptions = {}): Promise<Entry[]> {
     only(options, ...ACCESS);
-    return (await this.wholePolicy(ns, options)).entries;
+    return (await this.wholePolicy(ns, options, true)).entries;
   }
 
   /** When the namespace closes, then each new time, and last that it has closed. Leave the loop to stop. */
@@ -792,9 +792,15 @@ export class Client {
   }
 
   /** @internal */
-  async wholePolicy(ns: string, options: AccessOptions): Promise<Policy> {
+  async wholePolicy(ns: string, options: AccessOptions, keepsTrims = false): Promise<Policy> {
     const id = this.id(ns);
-    const policy = await fetchPolicy(this.session.queries, id, this.access(options), this.timeout(options));
+    const policy = await fetchPolicy(
+      this.session.queries,
+      id,
+      this.access(options),
+      this.timeout(options),
+      keepsTrims,
+    );
     if (policy.size === 0) throw new ReadError("no_namespace", id);
     return policy;
   }

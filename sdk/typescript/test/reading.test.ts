@@ -266,3 +266,24 @@ test("a drop calls off an add that is under way, and a later add does not go bac
   assert.equal(await next(), "new");
   reader.close();
 });
+
+test("a long policy is proved without keeping its spent trims", async (t) => {
+  const bus = await client(t);
+  const ns = await bus.create(t.name);
+  for (const floor of [2, 3, 4]) {
+    const trims = Array.from({ length: 400 }, () => bus.change(ns, { kind: "trim", floor }));
+    (await Promise.all(trims)).forEach((written) => saved(written));
+  }
+  saved(await bus.change(ns, { kind: "set", settings: [{ kind: "extendMs", value: 1000 }] }));
+  for (const floor of [5, 6]) saved(await bus.change(ns, { kind: "trim", floor }));
+  const brief = await (bus as unknown as Internal).wholePolicy(ns, {});
+  assert.deepEqual(
+    brief.entries.slice(1023).map(({ seq }) => seq),
+    [1024, 1201, 1202, 1203, 1204],
+  );
+  assert.equal((await bus.policy(ns)).length, 1204);
+});
+
+interface Internal {
+  wholePolicy(ns: string, options: object): Promise<{ entries: { seq: number }[] }>;
+}

@@ -120,7 +120,8 @@ impl Client {
     ) -> Result<(Seq, impl Stream<Item = Result<Listing, ReadError>> + use<>), ReadError> {
         let mut reader = self.read(read.clone()).await?;
         let (start, size) = (reader.cursor().seq, reader.head().item.size);
-        let policy = if start > 0 { self.policy(read.ns, read.access).await?.entries } else { Vec::new() };
+        let policy =
+            if start > 0 { self.brief_policy(read.ns, read.access).await?.entries } else { Vec::new() };
         let (mut owners, mut counted) = (CatalogOwners::at(start, &policy), HashSet::new());
         let (mut foreign, mut held) = (HashSet::new(), Vec::new());
         let take = move |entry: Entry| {

@@ -260,7 +260,7 @@ impl App {
     }
 
     async fn history(&self, ns: NsId) -> Result<(History, Certified<Head>), AppError> {
-        let page = self.client.policy(ns, Access::Key(self.key.clone())).await;
+        let page = self.client.brief_policy(ns, Access::Key(self.key.clone())).await;
         let read =
             page.and_then(|page| Ok((History::new(page.entries).ok_or(ReadError::NotFound)?, page.head)));
         self.policies.measure(read.as_ref().map_or(0, |(history, _)| history.policy.weight()));

@@ -74,7 +74,7 @@ impl Client {
 
     /// Whether it has ever had a limit on age.
     async fn has_aged(&self, ns: NsId, read: &Read) -> Result<bool, ReadError> {
-        let policy = self.policy(ns, read.access.clone()).await?;
+        let policy = self.brief_policy(ns, read.access.clone()).await?;
         let changes = policy.entries.iter().flat_map(|entry| entry.write.body.action.changes());
         Ok(changes
             .filter_map(|change| Retention::default().after(change))
@@ -181,7 +181,7 @@ impl Client {
         if head.certificate.statement.era() <= place.era {
             return Ok(());
         }
-        let policy = self.policy(place.ns, read.access.clone()).await?;
+        let policy = self.brief_policy(place.ns, read.access.clone()).await?;
         if policy.entries.first().is_some_and(|created| created.time.0 > resumed.time) {
             return Ok(());
         }

@@ -215,7 +215,7 @@ impl Group {
             client.create_with(&self.key, first).1.await.saved()?;
         } else {
             // A mistaken ID must not put claims into a namespace that has another use.
-            let policy = client.policy(self.id(client), Access::Key(self.key.clone())).await?;
+            let policy = client.brief_policy(self.id(client), Access::Key(self.key.clone())).await?;
             let first = policy.entries.first().map(|entry| &entry.write.body.action);
             if !matches!(first, Some(Action::Create(first)) if first.name.starts_with(&self.prefix())) {
                 return Err(GroupError::Usage("that ID is not of a group that reads this app or namespace"));

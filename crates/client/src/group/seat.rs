@@ -474,7 +474,7 @@ impl Seat {
         let gives = self.gives.clone();
         tokio::spawn(async move {
             let _gives = gives;
-            let policy = client.policy(ns, group.read(ns).access).await?;
+            let policy = client.brief_policy(ns, group.read(ns).access).await?;
             if History::new(policy.entries).is_none_or(|log| log.rank(&group.key.public()) < Rank::Admin) {
                 (group.on_trouble)(&GroupError::Usage(
                     "the group's log is long, and only a worker whose key is its owner or admin can trim it",

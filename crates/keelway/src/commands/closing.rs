@@ -25,7 +25,7 @@ pub async fn refuse_past_unless_saved(context: &Context, body: &Body) -> Result<
         return Ok(());
     }
     let client = context.client()?;
-    let is_saved = match (&body.action, client.policy(body.ns, context.access()?).await) {
+    let is_saved = match (&body.action, client.brief_policy(body.ns, context.access()?).await) {
         (Action::Create(_), Ok(page)) => !page.entries.is_empty(),
         (Action::Create(_), Err(ReadError::NotReader)) => true,
         (_, Ok(page)) => page.entries.iter().any(|entry| entry.write.body == *body),

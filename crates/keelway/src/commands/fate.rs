@@ -119,7 +119,7 @@ impl Args {
             ensure!(!name.starts_with("set_"), cannot_tell("an earlier release printed that ID".into()));
             let entries = match policy.take() {
                 Some(entries) => entries,
-                None => match context.client()?.policy(ns, context.access()?).await {
+                None => match context.client()?.brief_policy(ns, context.access()?).await {
                     Err(ReadError::NotReader) => {
                         return Err(cannot_tell("this key may not read the namespace".into()));
                     }
@@ -268,7 +268,7 @@ async fn search(context: &Context, ns: NsId, id: WriteId, signer: PublicKey) -> 
     let gone = match scan().await {
         // A frozen log may have lost the write, and a later recovery may bring it back.
         Ok(Ok(never @ Fate::Never(_))) => {
-            let policy = client.policy(ns, access).await?;
+            let policy = client.brief_policy(ns, access).await?;
             let is_frozen =
                 keelway_log::Eras::of(&policy.entries).last() < policy.head.certificate.statement.era();
             return Ok(if is_frozen { Fate::NotSoFar } else { never });

@@ -304,7 +304,15 @@ async fn standing(context: &Context, body: &Body) -> (Option<Owners>, Option<Wri
         Action::Create(first) => (Some(first.owners.clone()), None),
         Action::Change(change) if let Change::Recover(owners) = &**change => (Some(owners.clone()), None),
         _ => {
-            let Ok(trail) = context.trail(body.ns).await else { return (None, None) };
+            let trail = async {
+                match body.action.changes() {
+                    [Change::Trim { .. }] => {
+                        Ok(context.client()?.policy_trail(body.ns, context.access()?).await?)
+                    }
+                    _ => context.trail(body.ns).await,
+                }
+            };
+            let Ok(trail) = trail.await else { return (None, None) };
             let mut writes = trail.entries().iter().map(|entry| &entry.write);
             let saved = writes.find(|write| write.body == *body && write.author() == Author::Owners);
             (trail.policy().map(|policy| policy.owners().clone()), saved.cloned())

@@ -190,7 +190,7 @@ impl Asked<'_> {
     }
 
     async fn policy(&self) -> Result<Vec<Entry>> {
-        Ok(self.context.client()?.policy(self.ns, self.context.access()?).await?.entries)
+        Ok(self.context.client()?.brief_policy(self.ns, self.context.access()?).await?.entries)
     }
 
     fn is_in(&self, entry: &Entry, setting: &Setting) -> bool {

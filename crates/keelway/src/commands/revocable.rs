@@ -98,8 +98,7 @@ pub async fn check(
 /// The certified policy. Its signatures are not checked again, since a revocation is urgent.
 pub async fn policy(context: &Context, ns: NsId) -> Result<Log> {
     let client = context.client()?;
-    let entries = client.policy(ns, context.access()?).await?.entries;
-    Ok(Log::restore(client.network(), ns, Default::default(), entries))
+    Ok(Log::of(client.network(), ns, Default::default(), client.policy_sum(ns, context.access()?).await?))
 }
 
 /// Whether a failure to read the policy shows that the committee will refuse the revocation too.

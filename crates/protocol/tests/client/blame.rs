@@ -26,6 +26,36 @@ fn policy_entries(world: &mut World) -> Result<usize, ReadError> {
     answer.unwrap().map(|answer| if let Answer::Policy(page) = answer { page.entries.len() } else { 0 })
 }
 
+/// The numbers of the entries in the answer, and what they add up to.
+fn numbers_and_floor(world: &mut World, question: Question) -> (Vec<Seq>, Seq) {
+    let Ok(Answer::Policy(page)) = world.ask(question) else { panic!("no policy") };
+    let trail =
+        keelway_log::Log::restore(NsId::default(), world.ns, Frontier::default(), page.entries.clone());
+    (page.entries.iter().map(|entry| entry.seq).collect(), trail.policy().unwrap().floor())
+}
+
+#[test]
+fn a_long_policy_is_proved_without_keeping_its_spent_trims() {
+    let mut world = World::new(&["good"]);
+    let mut change = |change| world.others_do(Action::change(change));
+    (2..=1_100).for_each(|floor| change(Change::Trim { floor }));
+    change(Change::Trim { floor: 7 });
+    change(Change::Grant { role: Role::Writer, keys: vec![key(10).public()] });
+    [8, 9, 10].into_iter().for_each(|floor| change(Change::Trim { floor }));
+    change(Change::set([Setting::Extend(Some(1_000))]));
+    [11, 12].into_iter().for_each(|floor| change(Change::Trim { floor }));
+
+    assert_eq!(numbers_and_floor(&mut world, Question::Policy), (Vec::from_iter(1..=1_108), 1_100));
+    let kept = (1..=1_024).chain([1_100, 1_101, 1_102, 1_105, 1_106, 1_107, 1_108]);
+    assert_eq!(numbers_and_floor(&mut world, Question::BriefPolicy), (kept.collect(), 1_100));
+    let Ok(Answer::PolicySum(sum)) = world.ask(Question::PolicySum) else { panic!("no sum") };
+    let log = keelway_log::Log::of(NsId::default(), world.ns, Frontier::default(), *sum);
+    assert!(
+        log.policy().is_some_and(|all| all.floor() == 1_100 && all.may_write(&key(10).public(), Time(0)))
+    );
+    assert_eq!(world.faults(), []);
+}
+
 #[test]
 fn a_second_answer_to_one_page_of_a_policy_is_no_lie() {
     let (mut world, mut last) = (with_long_policy(&["bad"]), None);

@@ -189,21 +189,26 @@ export class OpenPage {
   }
 }
 
+/** Each has bytes of its own, so one that is kept does not keep its page. */
 export const policyEntries = ({ entries, head }: PolicyPage): Entry[] =>
-  entries.map(({ seq, time, write }) => new Entry(head.item.ns, seq, time, new Input(write)));
+  entries.map(
+    ({ seq, time, write }) => new Entry(head.item.ns, seq, time, new Input(Uint8Array.from(write))),
+  );
 
-/** The running hash that a head holds of its policy entries. */
-export function policyHash(entries: Entry[]): Hash {
+/** The running hash that a head holds of its policy entries. `before` is that of any earlier ones. */
+export function policyHash(entries: Entry[], before = "\0".repeat(32) as Hash): Hash {
   const next = (running: Hash, leaf: Hash) => hashing(Domain.Policy).hash(running).hash(leaf).digest();
-  return entries.map((entry) => entry.leaf()).reduce(next, "\0".repeat(32) as Hash);
+  return entries.map((entry) => entry.leaf()).reduce(next, before);
 }
 
 /**
  * Whether these are all of a head's policy entries, each as its true kind. A write's digest does not tell
  * a change from data without its payload, so data counts only if it carries an invitation, which no change can.
  */
-export function provesPolicy(entries: Entry[], head: Head): boolean {
-  const isPolicyEntry = ({ write: { ns, action } }: Entry) =>
-    ns === head.ns && (action.kind !== "data" || action.invitation !== null);
-  return entries.every(isPolicyEntry) && policyHash(entries) === head.policyHash;
-}
+export const provesPolicy = (entries: Entry[], head: Head, before?: Hash): boolean =>
+  arePolicyEntries(entries, head) && policyHash(entries, before) === head.policyHash;
+
+export const arePolicyEntries = (entries: Entry[], head: Head): boolean =>
+  entries.every(
+    ({ write: { ns, action } }) => ns === head.ns && (action.kind !== "data" || action.invitation !== null),
+  );
