@@ -3,14 +3,14 @@
 use super::read::{BackupError, Copy, Data, Reader};
 use super::{Claim, Drops, Entries, Gap};
 use keelway_format::{Action, Entry, Frontier, Hash, Hashed, Run, Seq};
-use keelway_log::Log;
+use keelway_log::{Folded, Log};
 use std::collections::BTreeSet;
 use std::io::{Read, Seek};
 
 /// Works out the claim of the first part of a copy, from that part's data.
 pub(crate) struct Shortened<'a> {
     pub whole: &'a Claim,
-    trimmed: (Frontier, Vec<Entry>),
+    trimmed: (Frontier, Folded),
     /// The first entry that the data has.
     first: Seq,
     log: Option<Log>,
@@ -42,7 +42,7 @@ impl<'a> Shortened<'a> {
     pub fn log(&mut self) -> &mut Log {
         self.log.get_or_insert_with(|| {
             let (tree, policy) = std::mem::take(&mut self.trimmed);
-            Log::restore(Default::default(), self.whole.ns, tree, policy)
+            Log::of(Default::default(), self.whole.ns, tree, policy)
         })
     }
 
@@ -52,7 +52,7 @@ impl<'a> Shortened<'a> {
             Data::Remains(part) if part.tree.size() < Seq::MAX / 2 => {
                 self.first = part.tree.size() + 1;
                 self.trimmed.0 = part.tree;
-                self.trimmed.1.extend(part.policy);
+                part.policy.iter().for_each(|entry| self.trimmed.1.add(entry));
             }
             Data::Remains(_) => {}
             Data::Entries(entries) => {

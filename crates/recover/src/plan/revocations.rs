@@ -82,6 +82,8 @@ impl Revocations {
                 (Action::Data { invitation: None, .. }, _) => {}
                 (Action::Create(_), _) => self.histories.push(vec![entry.clone()]),
                 (_, Some(history)) if history.last().is_some_and(|last| last.seq < entry.seq) => {
+                    // A trim bears on no right, and a queue may have millions. The last entry still tells the numbers.
+                    history.pop_if(|last| matches!(last.write.body.action.changes(), [Change::Trim { .. }]));
                     history.push(Entry { write: entry.write.stripped(), ..*entry })
                 }
                 _ => self.strays.extend(is_repeated(&entry.write).then(|| entry.clone())),
@@ -353,6 +355,24 @@ fn rightful<'a>(entries: impl Iterator<Item = &'a Entry>) -> impl Iterator<Item 
 mod tests {
     use super::*;
     use keelway_format::{Body, FirstPolicy, Grants, NsId, Role, SecretKey, Signers, WriteId};
+
+    #[test]
+    fn a_copys_trims_take_no_memory() {
+        let owner = SecretKey::from_seed([1; 32]);
+        let first = FirstPolicy::plain(NsId([9; 32]), owner.public(), "queue");
+        let entry = |seq| {
+            let action = match seq {
+                1 => Action::Create(first.clone().into()),
+                50 => Action::change(Change::Close),
+                _ => Action::change(Change::Trim { floor: seq }),
+            };
+            let write = Body::new(first.id(), WriteId::Auto { deadline: Time(1), nonce: seq }, action);
+            Entry { seq, time: Time(0), write: write.with_shares(Vec::new()) }
+        };
+        let mut all = Revocations::default();
+        all.extend(&Vec::from_iter((1..=100).map(entry)));
+        assert_eq!(Vec::from_iter(all.committed().map(|entry| entry.seq)), [1, 50, 100]);
+    }
 
     #[test]
     fn a_backup_cannot_invent_a_revocation() {
