@@ -343,7 +343,8 @@ impl Storage {
     /// Files what catch-up has brought in place of trimmed entries.
     pub fn file(&mut self, remains: Remains, notes_refunds: bool) {
         self.next.notes_refunds = notes_refunds;
-        self.next_entries += remains.ids.len();
+        // A policy entry takes as much memory as several IDs.
+        self.next_entries += remains.ids.len() + 4 * remains.policy.len();
         self.next.remains.push(remains);
         self.touch();
     }

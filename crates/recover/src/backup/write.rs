@@ -15,6 +15,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 /// How often one namespace may start again. Each try is lost only to a trim that passes the entry being read.
 const TRIES: u32 = 64;
+/// A longer log's policy is read in steps.
+const ENTRIES_PER_STEP: Seq = 1024;
 /// So many make a record of a few hundred kibibytes.
 const USES_PER_RECORD: usize = 1024;
 
@@ -47,8 +49,10 @@ pub struct Backup {
     /// How many of its entries the remains in the file stand for.
     trimmed: Seq,
     tries: u32,
-    /// Its policy, as far as the last try has read it, unless this is the first.
+    /// Its policy, as far as it has been read, if that may take long.
     policy: Option<Folding<Folded>>,
+    /// Whether to hand over what it has before it goes on.
+    has_paused: bool,
     has_ended: bool,
 }
 
@@ -96,6 +100,7 @@ impl Backup {
             trimmed: 0,
             tries: 0,
             policy: None,
+            has_paused: false,
             has_ended: false,
         }
     }
@@ -111,7 +116,7 @@ impl Backup {
     }
 
     /// The file's next bytes, or None once it is whole. They are about a mebibyte, or fewer if a trim has just
-    /// overtaken it. It blocks while it reads.
+    /// overtaken it or it is reading a long policy. It blocks while it reads.
     pub fn next(&mut self, disk: &Disk) -> Result<Option<Vec<u8>>, StoreError> {
         while !self.has_ended && !self.file.is_full() {
             if let Some(record) = self.preface.pop_front() {
@@ -119,7 +124,7 @@ impl Backup {
             } else if let Some(&ns) = self.listed.front() {
                 let tries = self.tries;
                 self.go_on(&self.unapplied.disk_for(ns, disk), ns)?;
-                if tries < self.tries {
+                if std::mem::take(&mut self.has_paused) || tries < self.tries {
                     return Ok(Some(self.file.take()));
                 }
             } else if let Some(from) = self.list_from {
@@ -208,9 +213,16 @@ impl Backup {
     /// Reads what may only grow in the order of its size: the trimmed entries and the head before the tree.
     fn claim(&mut self, disk: &Disk, ns: NsId, has_remains: bool) -> Result<Stage, StoreError> {
         let mut read = Folding::new(ns);
-        if self.tries > 0 {
+        if self.tries > 0 || store::size(disk, ns)? > ENTRIES_PER_STEP {
             let kept = self.policy.get_or_insert(read);
-            unless_damaged(kept.go_on(disk, &mut { usize::MAX }).map(Some))?;
+            if unless_damaged(kept.go_on(disk, &mut store::step_bytes(disk)).map(Some))? == Some(false) {
+                // The caller must hear something, or it gives up. A later claim of the namespace replaces this one.
+                if self.trimmed == 0 {
+                    self.file.put(&Record::Namespace(Box::new(Claim::unusable(ns, 0))));
+                }
+                self.has_paused = true;
+                return Ok(if has_remains { Stage::Claim } else { Stage::ClaimWithoutRemains });
+            }
             read = kept.clone();
         }
         let first = match store::read_runs(disk, ns, 1, 0, 1) {
@@ -270,20 +282,8 @@ impl Backup {
 
     /// Notes that not even the size of a namespace can be read.
     fn put_unreadable(&mut self, ns: NsId) {
-        let (size, root, resumed) = (1, Default::default(), 0);
-        let claim = Claim {
-            ns,
-            size,
-            root,
-            resumed,
-            floor: 1,
-            is_retained: false,
-            head: None,
-            is_usable: false,
-            drops: Drops::default(),
-        };
-        self.file.put(&Record::Namespace(Box::new(claim)));
-        self.file.put(&Record::Gap(Gap { first: 1, last: size }));
+        self.file.put(&Record::Namespace(Box::new(Claim::unusable(ns, 1))));
+        self.file.put(&Record::Gap(Gap { first: 1, last: 1 }));
     }
 
     fn put_remains(&mut self, part: Remains) -> Stage {
@@ -329,6 +329,13 @@ impl Backup {
             }
             next => next.map(Stage::Runs),
         }
+    }
+}
+
+impl Claim {
+    fn unusable(ns: NsId, size: Seq) -> Self {
+        let (root, resumed, drops) = Default::default();
+        Self { ns, size, root, resumed, floor: 1, is_retained: false, head: None, is_usable: false, drops }
     }
 }
 

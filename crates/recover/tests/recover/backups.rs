@@ -94,6 +94,17 @@ fn a_namespace_starts_again_if_a_trim_overtakes_the_backup() {
 }
 
 #[test]
+fn a_long_policy_leaves_no_long_silence_in_a_backup() {
+    let history =
+        (0..1_500).fold(History::created("queue"), |history, _| history.changed(Change::Trim { floor: 2 }));
+    let holder = Holder::of(&[&history]);
+    let mut backup = holder.begin(Range::new(Prefix::default(), &[]));
+    let steps = Vec::from_iter(std::iter::from_fn(|| backup.next(&holder.disk).unwrap()));
+    assert!(steps.len() > 1 && steps.iter().all(|bytes| !bytes.is_empty()), "{}", steps.len());
+    assert_eq!(counts(&steps.concat())[..2], [1, 1_501]);
+}
+
+#[test]
 fn a_namespace_that_leaves_the_node_meanwhile_is_left_out() {
     let mut holder = Holder::of(&[&long()]);
     let mut backup = holder.begin(Range::new(Prefix::default(), &[]));
