@@ -17,7 +17,10 @@ Each script of `traps/early_stamps.rs` fails without its rule. The simulator use
 Entries that are written in a doubt are kept longer, by as long as the doubt is wide, and at most until it ends. A ledger holds 32 stretches, and then joins those that cost the least. Writes under a greatest age take one more round trip among the members.
 The log has two new kinds of entry, and a ledger with stretches has a new form. Older data opens unchanged.
 
-Two cases are left. Entries that earlier releases stamped early cannot be told from old ones. And the first writes after a leader's pause are not covered if the namespace gets its greatest age only later.
+The first writes after a leader's pause were not covered if the namespace got its greatest age only later. Counting older entries' age from that setting would have kept a whole old log for one more age. So a leader whose voters' time leaps past its own now begins a doubt that reaches back 5 s, with a third kind of entry, from network version 13 on.
+`nor_does_it_if_the_greatest_age_is_set_only_afterwards` fails without it.
+
+Two cases are left. Entries that earlier releases stamped early cannot be told from old ones. And a paused leader that fails between those writes and its next batch leaves them uncovered.
 
 At first the width was not recorded. A model that tested the fix found that a clock 3 s fast then stopped every age limit for as long as a member was away.
 

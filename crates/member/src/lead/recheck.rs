@@ -6,19 +6,23 @@ use super::Lead;
 use super::lobby::Lobby;
 use super::queue::Queue;
 use super::time::{Stamp, ends};
-use crate::clocks::ASK_AGAIN;
+use crate::clocks::{ASK_AGAIN, TOLERANCE_MS};
 use crate::host::Host;
 use crate::messages::batch::Op;
 use crate::replica::Replica;
 use keelway_flow::Stage;
-use keelway_format::{NsId, Write};
+use keelway_format::{NsId, Time, Write};
 use keelway_log::Policy;
 use keelway_marks::{mark, rule};
 use keelway_peer::{Ask, What, is_revocation};
+use keelway_roster::version::V0_7;
 use std::time::Duration;
 
 /// How often a leader whose log has a doubt about the time looks whether that is over.
 const DOUBT_REVIEW: Duration = Duration::from_secs(2);
+/// A follower tells the time before it signs a batch that seems early. So a leader stamps for no longer than this
+/// before it hears of its pause, or it would have lost its majority.
+const UNAWARE_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct Recheck {
@@ -29,6 +33,8 @@ pub(super) struct Recheck {
     /// Since when the log's doubt has seemed to be over, and when to look again.
     seems_sure_since: Option<Duration>,
     review_at: Duration,
+    /// The last leap of a voter's time that has been looked into.
+    leapt_at: Option<Duration>,
 }
 
 /// A namespace that is out of the rota.
@@ -107,8 +113,30 @@ impl Lead {
         }
     }
 
-    /// Proposes the end of the log's doubt about the time, once fresh readings leave none, or its narrowing.
+    /// Puts its last stamps in doubt if the voters' time has leapt past them. Their writes waited for no clocks, but
+    /// their namespaces may yet get a greatest age.
+    fn doubt_last_stamps(&mut self, replica: &Replica, host: &Host) {
+        let leapt_at = host.clocks.leapt_at(replica.raft.config());
+        if std::mem::replace(&mut self.recheck.leapt_at, leapt_at) >= leapt_at || !self.has_stamped {
+            return;
+        }
+        let (stamp, run_on) = (Stamp::now(replica, host), replica.clock.read(host.now.elapsed));
+        let (since, behind_ms) = (
+            Time(run_on.0.saturating_sub(UNAWARE_MS)),
+            stamp.doubt().unwrap_or(stamp.time).0.saturating_sub(run_on.0),
+        );
+        let op = Op::UnsureSince { since, width_ms: behind_ms.saturating_add(TOLERANCE_MS) };
+        let is_due = behind_ms > TOLERANCE_MS && since <= replica.clock.tip && host.version() >= V0_7;
+        if is_due && rule("core.stamps_before_a_leap_are_doubted") {
+            mark("core.last_stamps_doubted");
+            self.ops.push(op);
+        }
+    }
+
+    /// Proposes the end of the log's doubt about the time, once fresh readings leave none, or its narrowing. A leap
+    /// of the time begins one.
     pub(super) fn end_doubt(&mut self, replica: &mut Replica, host: &Host) {
+        self.doubt_last_stamps(replica, host);
         let (now, recheck) = (host.now.elapsed, &mut self.recheck);
         if !replica.ledger.early.is_open() {
             recheck.seems_sure_since = None;

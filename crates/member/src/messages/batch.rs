@@ -172,6 +172,8 @@ pub enum Op {
     Sure,
     /// By a majority's clocks, this batch's stamp is early by no more than this.
     Narrower { width_ms: u64 },
+    /// As `Unsure`, from an earlier stamp on. The leader has found that its host may have been paused.
+    UnsureSince { since: Time, width_ms: u64 },
 }
 
 impl Op {
@@ -189,6 +191,7 @@ impl Op {
             | Self::Unsure { .. }
             | Self::Sure
             | Self::Narrower { .. } => FIRST,
+            Self::UnsureSince { .. } => keelway_roster::version::V0_7,
         }
     }
 }

@@ -45,6 +45,14 @@ impl EarlyStamps {
         self.0.push((time, OPEN, width_ms));
     }
 
+    /// The same for every batch from this earlier stamp on. The stretches that reach so far become part of it.
+    pub(crate) fn open_since(&mut self, mut since: Time, mut width_ms: u64) {
+        while let Some((from, _, earlier_ms)) = self.0.pop_if(|(_, to, _)| since <= *to) {
+            (since, width_ms) = (since.min(from), width_ms.max(earlier_ms));
+        }
+        self.open(since, width_ms);
+    }
+
     /// Every earlier batch was surely made by this time.
     pub fn close(&mut self, time: Time) {
         self.0.last_mut().filter(|(_, to, _)| *to == OPEN).into_iter().for_each(|(_, to, _)| *to = time);
@@ -128,6 +136,14 @@ mod tests {
         early.narrow(Time(2_000), 100);
         let before = [2_100, 2_101, 5_000].map(|time| early.surely_before(Time(time)).0);
         assert_eq!((before, early.is_open()), ([1_000, 2_001, 4_900], true));
+    }
+
+    #[test]
+    fn a_doubt_that_reaches_back_takes_in_those_that_it_meets() {
+        let mut early =
+            EarlyStamps(vec![(Time(1), Time(2), 5), (Time(10), Time(20), 90), (Time(30), OPEN, 6)]);
+        early.open_since(Time(15), 40);
+        assert_eq!(early.0, [(Time(1), Time(2), 5), (Time(10), OPEN, 90)]);
     }
 
     #[test]

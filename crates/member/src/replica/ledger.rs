@@ -143,7 +143,7 @@ impl Replica {
     ) -> Result<Option<Hash>, &'static str> {
         let own = || charter(self.committee, self.raft.config_at(index));
         match op {
-            _ if op.since() > version => Err("it holds a kind of entry that this version does not know"),
+            _ if op.since() > version => Err(crate::versions::TOO_NEW),
             Op::Carve(prefix) if self.can_carve(prefix, index) => {
                 self.carved.all.insert(*prefix, index);
                 self.carved.pending.push(*prefix);
@@ -157,7 +157,7 @@ impl Replica {
             {
                 Ok(Some(stated.leaf()))
             }
-            Op::Unsure { .. } | Op::Sure | Op::Narrower { .. } => Ok(None),
+            Op::Unsure { .. } | Op::UnsureSince { .. } | Op::Sure | Op::Narrower { .. } => Ok(None),
             Op::Trim { ns, .. } if self.owns(*ns) => Ok(None),
             Op::Record(_) | Op::Pin | Op::Ticket(_) | Op::OldThrough { seq: 0, .. } => Ok(None),
             _ => Err("it makes a change that the committee cannot make"),
@@ -191,6 +191,9 @@ impl Replica {
             }
             Op::Pin => self.ledger.pinned = true,
             Op::Unsure { width_ms } => self.ledger.early.open(self.ledger.time, *width_ms),
+            Op::UnsureSince { since, width_ms } => {
+                self.ledger.early.open_since(self.ledger.time.min(*since), *width_ms)
+            }
             Op::Sure => self.ledger.early.close(self.ledger.time),
             Op::Narrower { width_ms } => self.ledger.early.narrow(self.ledger.time, *width_ms),
             Op::Ticket(ticket) => _ = host.apps.keep(**ticket, &mut host.storage),

@@ -3,10 +3,12 @@
 use crate::pauses::quiet;
 use crate::stage::*;
 use keelway_format::{Change, Prefix, Retention, Seq, Setting};
+use keelway_marks::without_rule;
 use keelway_protocol::{Access, Answer, Command, Outcome, Question};
 use keelway_sim::{Failure, ms};
 
 const HOLDS: &str = "core.early_stamps_age_nothing";
+const LEAPS: &str = "core.stamps_before_a_leap_are_doubted";
 const KEPT: &str = "the bid is kept for its time";
 const UNTIMELY: &str = "before its true time";
 const AGE_MS: u64 = 30_000;
@@ -73,19 +75,21 @@ fn that_holds_in_a_child_committee_on_other_members() {
 
 #[test]
 fn a_brief_step_back_of_every_clock_makes_no_entry_look_old() {
-    needs("core.steps_back_may_be_wrong", KEPT, || {
+    let script = || {
         let mut stage = idle_auction(Stage::new()?)?;
         stage.restart_with_clocks(0)?;
         stage.hosts.iter_mut().for_each(|host| host.clock_ms = -HOUR_MS);
         let bid = stage.bid(A, "fresh")?;
         stage.hosts.iter_mut().for_each(|host| host.clock_ms = 0);
         is_kept_and_then_dropped(stage, bid)
-    });
+    };
+    holds(script);
+    without_rule(LEAPS, || needs("core.steps_back_may_be_wrong", KEPT, script));
 }
 
 #[test]
 fn a_pause_of_the_leader_makes_no_entry_look_old() {
-    needs_beside("core.questions_carry_the_time", "core.ageing_writes_wait_for_clocks", UNTIMELY, || {
+    let script = || {
         let mut stage = idle_auction(quiet(A)?)?;
         stage.kill(C);
         stage.pause(A);
@@ -99,11 +103,14 @@ fn a_pause_of_the_leader_makes_no_entry_look_old() {
         expect(stage.offer(B, &write)? == Outcome::Saved(4), "the bid is saved")?;
         stage.restart_with_clocks(0)?;
         is_kept_and_then_dropped(stage, 4)
+    };
+    holds(script);
+    without_rule(LEAPS, || {
+        needs_beside("core.questions_carry_the_time", "core.ageing_writes_wait_for_clocks", UNTIMELY, script)
     });
 }
 
 #[test]
-#[ignore = "open: slow-clock-drops-fresh-bids"]
 fn nor_does_one_before_the_namespace_has_a_greatest_age() {
     holds(|| {
         let mut stage = quiet(A)?;
@@ -119,6 +126,34 @@ fn nor_does_one_before_the_namespace_has_a_greatest_age() {
         let (user, app) = (stage.via(D), stage.app.clone());
         expect(stage.floor(user, &app)? <= 3, KEPT)
     });
+}
+
+#[test]
+fn nor_does_it_if_the_greatest_age_is_set_only_afterwards() {
+    let script = |absent: Option<usize>| {
+        let mut stage = quiet(A)?;
+        absent.into_iter().for_each(|node| stage.kill(node));
+        stage.pause(A);
+        // Idle followers do not miss their leader so soon.
+        stage.run_for(ms(if absent.is_some() { 2 * AGE_MS } else { 4_000 }))?;
+        let write = stage.signed_bid("fresh", 100_000);
+        stage.lose_waiting();
+        stage.plant(A, &write);
+        stage.thaw(A);
+        stage.run_for(ms(100))?;
+        absent.into_iter().for_each(|node| stage.start(node));
+        expect(stage.offer(B, &write)? == Outcome::Saved(3), "the bid is saved")?;
+        stage.change(Change::SetRetention(Retention { max_age_ms: Some(3_000), max_bytes: None }))?;
+        let (user, app) = (stage.via(D), stage.app.clone());
+        stage.run_for(ms(1_000))?;
+        expect(stage.floor(user, &app)? <= 3, KEPT)?;
+        stage.restart_with_clocks(0)?;
+        stage.run_for(ms(20_000))?;
+        expect(stage.floor(user, &app)? > 3, "the bid goes in the end")?;
+        stage.end()
+    };
+    needs(LEAPS, KEPT, || script(None));
+    holds(|| script(Some(C)));
 }
 
 #[test]
