@@ -280,6 +280,7 @@ impl World {
                 {
                     Ok((stored, certified)) => {
                         let certified = certified.filter(|certified| certified.check_inclusion().is_ok());
+                        assert_sum_is_true(&host.disk, head.ns, &stored.policy);
                         reaches(stored.tree.size(), stored.tree.root())
                             && certified.map_or(head.size == 0, |one| reaches(one.item.size, one.item.root))
                     }
@@ -288,5 +289,18 @@ impl World {
                 }
             })
         })
+    }
+}
+
+/// A stored sum and the entries after it must give what all the policy entries do.
+fn assert_sum_is_true(
+    disk: &keelway_store::Disk,
+    ns: keelway_format::NsId,
+    entries: &[keelway_format::Entry],
+) {
+    let mut whole = keelway_log::Folded::default();
+    entries.iter().for_each(|entry| whole.add(entry));
+    if let Ok(read) = keelway_store::Folding::<keelway_log::Folded>::of_all(disk, ns) {
+        assert!(keelway_format::encode(&read.sum) == keelway_format::encode(&whole), "a false sum of {ns}");
     }
 }

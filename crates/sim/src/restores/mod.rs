@@ -110,6 +110,7 @@ fn plan(dice: &mut Dice) -> Plan {
         awake_namespaces: tuning.awake_namespaces,
         recent_ids: tuning.recent_ids,
         chore_gap: tuning.chore_gap,
+        unfolded_bytes: tuning.unfolded_bytes,
         retain_every: tuning.retain_every,
         repair,
         ..calm.tuning.clone()
