@@ -12,6 +12,6 @@ Catch-up checks that a copy has an ID for each trimmed entry, but only past the 
 | A second voter counts its named IDs | It scans as much, the counts must leave out repeats, and a mismatch only stalls the copy |
 | The source checks itself against a stored count | Disks of earlier releases have no such count, and annexed IDs are dropped unread |
 
-It needs network version 13. Such a copy sends its named IDs twice, and takes a round trip more for each step that has such a gap. A voter that hears from no second one for a second goes on without them, as it must for [absent namespaces](bare-majority-calls-namespace-absent.md).
+It needs network version 13. Such a copy sends its named IDs twice, and takes a round trip more for each step that has such a gap. A voter that hears from no second one for a second goes on without them, and then relies on [the source's own count](bare-majority-calls-namespace-absent.md).
 
 The test is `a_newcomer_gets_a_named_id_that_its_leader_has_lost_among_the_forgotten_ones`, with and without the rule.

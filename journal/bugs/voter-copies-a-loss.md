@@ -10,4 +10,4 @@ A voter cannot wait for its witness, since the majority may need it. But it neve
 It now records from which log time it took one node's word. Every 10 s, while it is a follower, it asks the other voters. When one answers, it lists what has changed there since that time, and fetches what it lacks.
 It checks no batch meanwhile. `a_voter_that_had_no_witness_gets_what_its_leader_had_lost_once_one_returns` fails without this.
 
-Until the witness returns, the two members still [agree that the namespace is absent](bare-majority-calls-namespace-absent.md), and the leader's own loss is not repaired. A bare majority of which one has lost data cannot know that.
+Until the witness returned, the two members still agreed that the namespace was absent. The leader now [finds its own loss](bare-majority-calls-namespace-absent.md), and stops.
