@@ -98,6 +98,11 @@ pub async fn save(config: &Config, prefix: Prefix, http: Http, out: &mut impl Wr
     let founding = founding::read(&config.network_file)?.founding().clone();
     let (network, node, data) =
         (founding.id(), keyfile::read(&config.key_file)?.public(), config.data.display());
+    // Until the node has started under a new key, its folder is the former one's.
+    let is_labelled =
+        |key: &keelway_format::PublicKey| folders::Label::check(&config.data, *key, network).is_ok();
+    let former = keyfile::find(&keyfile::former(&config.key_file))?;
+    let node = [node].into_iter().chain(former).find(is_labelled).unwrap_or(node);
     folders::Label::check(&config.data, node, network)?;
     ensure!(
         folders::has_journal(&config.data),

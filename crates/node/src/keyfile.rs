@@ -65,6 +65,18 @@ pub fn prepare_next(path: &Path) -> Result<PublicKey> {
     Ok(key)
 }
 
+/// Keeps the node from taking its next key by itself, for as long as the result lasts.
+pub fn hold(path: &Path) -> Result<fs::File> {
+    let file = fs::File::open(path).and_then(|file| file.lock_shared().map(|()| file));
+    file.with_context(|| format!("cannot read the key file {}", path.display()))
+}
+
+/// As [`advance`], unless a command [holds](hold) the key. Returns whether it did.
+pub(crate) fn advance_unless_held(path: &Path) -> Result<bool> {
+    let file = fs::File::open(path)?;
+    if file.try_lock().is_ok() { advance(path).map(|()| true) } else { Ok(false) }
+}
+
 /// Puts the next key in the present one's place. Wherever this stops, `path` holds one of them, and neither is lost.
 pub fn advance(path: &Path) -> Result<()> {
     let advance = || {

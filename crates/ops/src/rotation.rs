@@ -19,6 +19,7 @@ const READING: Duration = Duration::from_secs(2);
 pub struct Rotation<'a> {
     config: &'a Config,
     admin: AdminPort,
+    _hold: std::fs::File,
     pub old: PublicKey,
     /// None until the key files are swapped.
     new: Option<PublicKey>,
@@ -59,7 +60,7 @@ struct Replica {
 
 impl<'a> Rotation<'a> {
     pub async fn of(config: &'a Config, admin: AdminPort, client: &Client) -> Result<Self> {
-        let former = keyfile::former(&config.key_file);
+        let (_hold, former) = (keyfile::hold(&config.key_file)?, keyfile::former(&config.key_file));
         // A repeat may find the node in the middle of its restart.
         let patience = if former.exists() { PATIENCE } else { Duration::ZERO };
         let Status { node: running, disk_full: is_full, .. } = watch(&admin, patience, |_| true).await?;
@@ -78,6 +79,7 @@ impl<'a> Rotation<'a> {
         Ok(Self {
             config,
             admin,
+            _hold,
             old,
             new: Some(key).filter(|key| *key != old),
             must_restart: running == old,

@@ -249,6 +249,15 @@ fn a_node_restarts_after_its_program_has_been_replaced() {
 }
 
 #[test]
+fn a_node_whose_key_files_are_swapped_gives_a_backup_before_it_restarts() {
+    let (shell, key_file) = (Shell::with_network(3), "home/dev/node1/node.key");
+    keelway_node::keyfile::prepare_next(&shell.path(key_file)).unwrap();
+    keelway_node::keyfile::advance(&shell.path(key_file)).unwrap();
+    shell.ok("keelway node backup running.kwb --config home/dev/node1/node.toml; keelway dev stop");
+    shell.ok("keelway node backup stopped.kwb --config home/dev/node1/node.toml");
+}
+
+#[test]
 fn a_name_stands_for_the_present_key_in_a_move() {
     let shell = five_members();
     shell.ok("keelway ns create room");

@@ -330,6 +330,19 @@ fn a_drained_node_that_nobody_can_relieve_keeps_its_seat_under_its_new_key() {
 }
 
 #[test]
+fn a_next_key_that_has_yet_to_start_holds_up_no_other_repair() {
+    needs("core.unstarted_heirs_bar_no_repair", "the members that it should have", || {
+        let mut stage = five_of(6)?;
+        list_next_key(&mut stage, C)?;
+        stage.set(D, Standing::Drained)?;
+        stage.await_members(root(), |members| members == [A, B, C, E, F])?;
+        expect(stage.take_new_key(C), "the key is listed")?;
+        stage.await_members(root(), |members| members == [A, B, C, E, F])?;
+        stage.end()
+    });
+}
+
+#[test]
 fn a_committee_of_three_gets_through_a_change_of_key_by_a_drain() {
     holds(|| {
         let mut stage = stage(Plan::calm(4, &[&[A, B, C]]))?;

@@ -86,9 +86,11 @@ impl Review<'_> {
             false if needs_room && !replica.ledger.pinned => Scale::Room(lead.care.writes_per_s(&repair)),
             false => Scale::Seats,
         };
+        let heirs = super::heirs::of(replica, &self.witnesses, host);
         // Splitting first means that each move copies only what will stay.
-        let tidy = is_calm && split.is_none() && !replica.ledger.pinned;
-        if let Some(plan) = super::heirs::plan(replica, &self.witnesses, host)
+        let tidy = is_calm && split.is_none() && !replica.ledger.pinned && heirs.is_empty();
+        self.awaited.extend(heirs.values());
+        if let Some(plan) = super::heirs::plan(&heirs, replica, host)
             && replica.judge_move(&plan.members, host).is_ok()
         {
             self.carry_out(&plan, "a member has a new key", scale, lead, replica, host);
@@ -226,7 +228,13 @@ impl Review<'_> {
             let listed = roster.nodes.get(&member.node).map(|listing| &listing.info);
             listed.or_else(|| host.nodes.get(&member.node)).is_some_and(is_barred)
         };
+        // A seat waits for its node's new key, unless that has started and cannot be seated.
+        let mut heirs = super::heirs::of(replica, &self.witnesses, host);
+        heirs.retain(|_, heir| !super::heirs::runs(heir, host));
         let must_go = |member: &Member| {
+            if heirs.contains_key(&member.node) {
+                return None;
+            }
             if is_outside(member) {
                 return Some("it is not placed as asked");
             }
@@ -283,7 +291,7 @@ impl Review<'_> {
         let nodes = self.shortlist.iter().chain(&by_site).chain(on_new_disk);
         let mut candidates: Vec<Seat> =
             nodes.filter_map(|node| self.candidate(node, scale, replica, host)).collect();
-        candidates.retain(|one| !is_barred(one.node));
+        candidates.retain(|one| !is_barred(one.node) && heirs.values().all(|heir| *heir != one.node.key));
         let is_renewed = |one: &Seat| members.iter().any(|member| member.node == one.node.key);
         for candidate in candidates.iter_mut().filter(|_| rule("core.outgrown_nodes_are_spares")) {
             let is_same =
