@@ -14,7 +14,7 @@ A test with hyphens is a script in `bugs/scripts`. One that is marked † shows 
 | [One entry that no backup holds costs all later ones](bugs/entries-behind-a-gap-are-left-out.md) | Open, with no cure built | `a_plan_keeps_the_entries_after_one_that_no_backup_holds`† |
 | [Wide damage to the index passes for one bad byte](bugs/bad-byte-in-index-bars-backup.md) | Fixed for keys, but for 3 cases in 4,617 | `wide_damage_that_passes_for_one_byte_hides_no_key` |
 | [A backup without an index lacks annexed entries](bugs/bad-sector-in-index-bars-backup.md) | Open, with no cure built. The backup says so | None |
-| [An age that is set later drops writes that followed a pause](bugs/slow-clock-drops-fresh-bids.md) | Open, with no cure built | `nor_does_one_before_the_namespace_has_a_greatest_age`† |
+| [An age that is set later drops writes that followed a pause](bugs/slow-clock-drops-fresh-bids.md) | Fixed, unless the leader fails at once | `nor_does_one_before_the_namespace_has_a_greatest_age` |
 | [Catch-up copied the loss of a named ID](bugs/copy-lacks-a-named-id.md) | Fixed | `a_newcomer_gets_a_named_id_that_its_leader_has_lost_among_the_forgotten_ones` |
 
 ## Wrong answers

@@ -48,7 +48,7 @@ def _save_all(link: stresslib.Socket, writes: list[bytes]) -> None:
 def trimmed_queue(net: Network, jobs: int, every: int = 1) -> str:
     """Makes the namespace `queue`, and trims it once for each `every` of its jobs, and then of those trims."""
     queue = net.create("queue", "--batches")
-    with multiprocessing.get_context("fork").Pool(2) as pool:
+    with multiprocessing.get_context("fork").Pool(2, stresslib._let_sigterm_kill) as pool:
         code, _, why = net.text("write", "queue", "--lines", "--timeout", "60s", stdin="j\n" * jobs, limit=300)
         code and give_up(f"no jobs: {why[-200:]} {[last_line(node) for node in net.nodes if not node.alive()]}")
         link, seed = stresslib.Socket(net.leader(queue).client), owner_seed(net)

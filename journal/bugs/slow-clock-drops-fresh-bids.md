@@ -1,7 +1,7 @@
 # One slow clock made a retention drop bids that were seconds old
 
 Scripts: `slow-clock-drops-fresh-bids`, `small-doubt-stops-retention`
-State: fixed, except for an age that is set after a pause
+State: fixed, with limits
 
 A model that tested clocks found it. A lot kept its entries for 30 s, and had been quiet for longer. One member was away while the others restarted, one of them an hour slow. Five bids were saved, and dropped for good 3 s later, when the third member returned.
 A step back of all clocks for 5 s, after restarts, did the same.
@@ -17,10 +17,7 @@ Each script of `traps/early_stamps.rs` fails without its rule. The simulator use
 Entries that are written in a doubt are kept longer, by as long as the doubt is wide, and at most until it ends. A ledger holds 32 stretches, and then joins those that cost the least. Writes under a greatest age take one more round trip among the members.
 The log has two new kinds of entry, and a ledger with stretches has a new form. Older data opens unchanged.
 
-The first writes after a leader's pause were not covered if the namespace got its greatest age only later. Counting older entries' age from that setting would have kept a whole old log for one more age. So a leader whose voters' time leaps past its own now begins a doubt that reaches back 5 s, with a third kind of entry, from network version 13 on.
-`nor_does_it_if_the_greatest_age_is_set_only_afterwards` fails without it.
-
-Two cases are left. Entries that earlier releases stamped early cannot be told from old ones. And a paused leader that fails between those writes and its next batch leaves them uncovered.
+Two cases are left. Entries that earlier releases stamped early cannot be told from old ones. And a paused leader that fails just after its first writes leaves them uncovered, if their namespace [gets its age later](#an-age-that-is-set-later).
 
 At first the width was not recorded. A model that tested the fix found that a clock 3 s fast then stopped every age limit for as long as a member was away.
 
@@ -28,10 +25,11 @@ Answering `busy` in a doubt would have been simpler, but one fast clock and one 
 
 ## An age that is set later
 
-The ignored test `nor_does_one_before_the_namespace_has_a_greatest_age` shows the second case. A bid follows an unnoticed pause of 4 s, and so is stamped that much early. An age of 6 s that is set afterwards drops it too soon. No cure has been built.
+A bid followed an unnoticed pause of 4 s, and so was stamped that much early. An age of 6 s that was set afterwards dropped it too soon.
+A leader whose voters' time leaps past its own now begins a doubt that reaches back 5 s, with a third kind of entry, from network version 13 on. The tests are `nor_does_one_before_the_namespace_has_a_greatest_age` and `nor_does_it_if_the_greatest_age_is_set_only_afterwards`.
 
 | Option | Verdict |
 |---|---|
 | Have every write wait for fresh readings | It adds a round trip among the members to each ordinary write |
 | Count older entries' age from the setting | An owner who sets an age to erase old data would wait that whole age, against the manual |
-| Log a doubt afterwards, once the leader learns of its pause | It narrows the case. A leader that dies first leaves the same log as a true stamp would |
+| Log a doubt afterwards, once the leader learns of its pause | It is built. A leader that dies first leaves the same log as a true stamp would |
