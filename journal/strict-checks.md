@@ -21,6 +21,8 @@ The strict forms found no loss and no wrong answer. They found [a repair that wa
 
 Each of the record's two new checks has a planted fault for readers and one for groups.
 
+A record with four recoveries then failed an older check: seven readers were told to undo an entry that remained. The entry had been [withheld](withheld-entries.md), and came back with the resumption, as designed. The judge now allows that only for entries that a `Resume` in the final log names as withheld, and only if they were read before it.
+
 ## Pinned seeds
 
 Any new draw, and most changes to the nodes, give a seed another story. Dice for each kind of fault would have cured only the first cause, so the pins are deleted, and each fault of the product has a directed test.

@@ -73,6 +73,7 @@ class Write:
     length: int | None = None  # Of the payload.
     nonce: int | None = None  # Of an order of kind `Signing`.
     after_nonce: int | None = None
+    since: int | None = None  # Of an order of kind `Since`. A resumption names the last entry that was not withheld.
 
     def identity(self, of: WriteId | None = None) -> Identity:
         named, deadline, tail = of or self.id
@@ -321,17 +322,17 @@ class Reader:
         app, may_read = (self.hash(), self.int(1)) if scope == 2 else (None, scope)
         return Invitation(issuer, bool(may_read), self.int(), self.take(64), app)
 
-    def order(self) -> tuple[int | None, WriteId | None, int | None]:
+    def order(self) -> tuple[int | None, WriteId | None, int | None, int | None]:
         if (kind := self.int(1)) < 2:
-            return None, self.write_id() if kind else None, None
+            return None, self.write_id() if kind else None, None, None
         if kind == 3:
-            self.take(12)
-            return None, self.maybe(self.write_id), None
-        return self.int(), *(self.maybe(lambda: (self.write_id(), self.maybe(self.int))) or (None, None))
+            _era, since = self.int(4), self.int()
+            return None, self.maybe(self.write_id), None, since
+        return self.int(), *(self.maybe(lambda: (self.write_id(), self.maybe(self.int))) or (None, None)), None
 
     def write(self) -> Write:
         start = self.at
-        ns, write_id, (nonce, after, after_nonce), expect_seq = (
+        ns, write_id, (nonce, after, after_nonce, since), expect_seq = (
             self.hash(),
             self.write_id(),
             self.order(),
@@ -352,7 +353,8 @@ class Reader:
         signers, signatures = zip(*shares, strict=True)
         whole = h(5, digest, self.data[signers_start : self.at])
         return Write(ns, write_id, after, expect_seq, action, content, invitation, together, signers, signatures,
-                     digest, whole, self.at - start, None if payload is None else len(payload), nonce, after_nonce)  # fmt: skip
+                     digest, whole, self.at - start, None if payload is None else len(payload), nonce, after_nonce,
+                     since)  # fmt: skip
 
     def creation(self) -> Action:
         return Action("create", (self.take(33)[1:], self.blob().decode(), self.owners(), self.many(self.change)))
