@@ -35,7 +35,7 @@ with Network(*THREE) as net:
     for node in net.nodes:
         node.start() or setup_failed(f"{node.name} did not start")
     save(net, "upgraded", 1)
-    as_old_client(net, "write", "orders", "bid", "--expect-seq", next_number(net), "--era", 0 if CONTROL else 1)
+    as_old_client(net, "write", "orders", "bid", "--expect-seq", next_number(net))
     as_old_client(net, "ns", "trim", "orders", "--below", 10)
     net.ok("write", "orders", "price", "--expect-seq", next_number(net), "--era", 0 if CONTROL else 1)
     as_old_client(net, "read", "orders")

@@ -21,4 +21,4 @@ Old clients' numbers still do not land past a `Resume`. These ways to let them w
 
 The test is `clients_of_0_5_0_can_decode_what_eras_add`.
 
-The script was written for a build from before the release of 0.5.0, and failed with the release itself. That has `--era`, and its nodes too decline a number that names none. The script's old client now passes the era, as its manual says.
+The script once seemed to fail, because it was given a later build that still called itself 0.5.0. That has `--era`, and its nodes too decline a number that names none. With the release itself, `9e20b798`, it passes.
