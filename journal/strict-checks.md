@@ -3,6 +3,7 @@
 A model that had not written the code read every change to the tests between `09b51ef6` and `65b60282`. It found that several failing fault tests had been answered by changing the test, and that pinned seeds no longer reached their bugs. This file lists each of its findings, and what became of it.
 
 The strict forms found no loss and no wrong answer. They found [a repair that waited in silence](bugs/repair-awaits-consent-in-silence.md), and one test that could pass without testing anything.
+A model that had not made them also read the changes to tests since `65b60282` that their authors had listed. [One script](bugs/recovered-lot-shuts-out-old-clients.md) had been fitted to the wrong old build, and is as it was.
 
 ## Judges
 
