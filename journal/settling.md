@@ -16,5 +16,14 @@ The judge knows which orders are bad. So it demands more than a row or a letter:
 | Build | Seconds | Faults | Good and bad orders | Lots | Violations |
 |---|---|---|---|---|---|
 | With the fixes to sinks, seed 1 | 600 | 156, of which 16 were failovers | 216,961 and 2,666 | 152 | 0 |
+| The same, seed 2, at 1,000 orders a second | 600 | About 150 | 513,047 and 6,281 | 150 | Not finished 300 s after the last order |
+| With proofs before letters, seed 2 | 600 | 150, of which 12 were failovers | 213,080 and 2,608 | 152 | 0 |
 
-The workers finished 39 s after the last order. The host was crowded, and everything ran on three cores. CI runs one round of the faults.
+The host was crowded, and everything ran on three cores, beside other tests. The workers of the first and third runs finished 39 and 206 s after the last order. The first two runs also had orders that ran out of time, which [no longer make letters](whose-fault.md). CI runs one round of the faults.
+
+## What bad orders cost
+
+The second run's workers were still writing letters at its end. A backlog of 34,000 orders in ten lots, with 484 bad ones, shows why. With no faults, one worker took 45 s for it, and each bad order cost 34 ms of its processor, 25 ms of the nodes' and 19 ms of PostgreSQL's.
+Each try opens its lot's read again, and the pauses of three tries let a lot pass about one bad order a second. Lowering the size of statements after each rejection was tried, and also took 45 s. This limit is open.
+
+While the workers drain, the program opens a few lots of one good order every 20 s. An unusual bad order at the very end of a lot [may wait for such an order](whose-fault.md#limits).

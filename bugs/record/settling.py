@@ -240,9 +240,19 @@ def play(net: Network, pair: Pair, args: argparse.Namespace) -> list[str]:
         for job in [threads.submit(*job) for job in jobs]:
             job.result()
 
-    log, began = net.ok("read", "--app", "house", "--timeout", "60s"), time.monotonic()
-    count = len({entry["ns"] for entry in log})
-    wait(lambda: min(map(int, pair.sql(CLOSES)[0].split("|"))) >= count, DRAIN_S)
+    def read_log() -> list[dict]:
+        return net.ok("read", "--app", "house", "--timeout", "60s")
+
+    count, began = len({entry["ns"] for entry in read_log()}), time.monotonic()
+    while not wait(lambda: min(map(int, pair.sql(CLOSES)[0].split("|"))) >= count, 20):
+        if time.monotonic() > began + DRAIN_S:
+            break
+        # Business goes on. A bad order at the end of its lot may need a later good one to show that the table works.
+        for _ in range(OPEN_LOTS):
+            lot, count = net.create(f"late {count}", "--app", "house"), count + 1
+            net.ok("write", lot, json.dumps({"kind": "good", "id": lot}))
+            net.ok("ns", "close", lot)
+    log = read_log()
     print(f"Faults: {dict(struck)}\nThe workers finished {time.monotonic() - began:.0f} s after the last order.")
     found = [f"{one.name} ended by itself: {one.log.read_text()[-300:]}" for one in services if has_ended(one.child)]
     found += [f"{node.name} ended by itself: {node.log()[-300:]}" for node in net.nodes if not node.alive()]

@@ -104,6 +104,30 @@ def test_an_order_that_waits_for_a_lock_holds_up_only_its_lot_and_gets_no_letter
         assert books(house) == (["good", "other", "refund"], [])
 
 
+def test_another_lots_orders_make_no_letter_of_a_lot_that_lacks_its_partition() -> None:
+    with open_house() as house:
+        old, new = house.create(range(2))
+        house.db.execute(
+            f"""create table keelway_entries (
+                ns text, seq bigint, time timestamptz, kind text, signer text, data text, bytes bytea
+            ) partition by list (ns);
+            create table old partition of keelway_entries for values in ('{old}')""".encode()
+        )
+        house.cli("ns", "create", "dead")
+        command = house.command(*PIPE, house.database, "--dead-letter", "dead", "--follow", "--tries", "1")
+        worker = subprocess.Popen(command, stderr=subprocess.PIPE)
+        house.stack.callback(house.stack.enter_context(worker).kill)
+        assert worker.stderr
+        assert b"no partition" in worker.stderr.readline()
+        bids = house.bid([new])
+        for _ in range(10):
+            bids += house.bid([old])
+            until(lambda: house.count(BOOKED["pipe"]) >= len(bids) - 1)  # noqa: B023
+        house.db.execute(b"create table others partition of keelway_entries default")
+        until(lambda: house.count(BOOKED["pipe"]) + len(books(house)[1]) >= len(bids))
+        assert books(house) == (sorted(data for _, _, data in bids), [])
+
+
 def test_a_repeated_order_is_not_taken_for_a_clash_of_numbers() -> None:
     with open_house() as house:
         house.create(range(1))

@@ -11,4 +11,4 @@ Now a list names the outages, and any other error halves the batch, by [one rule
 
 A bad order costs one more statement, with no rows, for each try by itself. A good batch costs nothing more.
 
-The tests are in `examples/settle/test_blame.py`, and `any_answer_rejects_an_entry_unless_an_empty_body_gets_it_too` in the command line's tests.
+The tests are in `examples/settle/test_blame.py`, and `an_unusual_answer_holds_up_one_lot_unless_an_empty_body_gets_it_too` in the command line's tests.

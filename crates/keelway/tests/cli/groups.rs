@@ -440,24 +440,21 @@ fn a_webhook_is_told_who_calls_and_may_name_the_date_of_the_next_try() {
 }
 
 #[test]
-fn any_answer_rejects_an_entry_unless_an_empty_body_gets_it_too() {
-    let shell = with_lots(1);
-    shell.ok("keelway ns create dead; for data in first poison bid; do keelway write lot1 $data; done");
+fn an_unusual_answer_holds_up_one_lot_unless_an_empty_body_gets_it_too() {
+    let shell = with_lots(2);
+    shell.ok("keelway ns create dead; keelway write lot1 poison; keelway write lot2 bid");
     let pipe =
         |url: &str| format!("keelway pipe --app house --group g --dead-letter dead --tries 1 --to {url}");
     let (locked, _, _server) = webhook(|_, _| 403);
     shell.fails(1, &format!("{} --follow", pipe(&locked)), "403");
-    let (balanced, _, _server) = webhook(|count, _| [200, 404][count % 2]);
-    shell.fails(1, &format!("{} --follow", pipe(&balanced)), "404");
-    // It takes no data to show that it works.
-    let (relay, _, _server) = webhook(|_, body| if body.contains(r#""kind":"data""#) { 401 } else { 200 });
-    shell.fails(1, &pipe(&relay), "has not moved past entry 2");
+    let (walled, bodies, _server) = webhook(|_, body| match body {
+        "" => 502,
+        _ if body.contains("poison") => 403,
+        _ => 200,
+    });
+    shell.fails(1, &pipe(&walled), "has not moved past entry 2");
+    assert!(bodies.lock().unwrap().iter().any(|body| body.contains("bid") && !body.contains("poison")));
     assert_eq!(shell.ok("keelway read dead --raw"), "");
-
-    let (walled, bodies, _server) = webhook(|_, body| if body.contains("poison") { 403 } else { 200 });
-    shell.ok(&pipe(&walled));
-    assert!(bodies.lock().unwrap().last().unwrap().contains("bid"));
-    assert_eq!(shell.ok("keelway read dead --raw | jq -r .data"), "poison");
 }
 
 #[test]

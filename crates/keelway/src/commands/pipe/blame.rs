@@ -1,4 +1,4 @@
-//! Decides whether a sink's failure is an entry's fault, the same way for every sink.
+//! Decides whether a sink's failure is an entry's fault.
 //!
 //! A failure that is no outage halves the batch. If it may as well be a fault of the set-up, such as a trigger's missing
 //! right, the entry only holds up its namespace. It is blamed once the sink has taken other data between two failures.
@@ -24,8 +24,8 @@ pub enum Doubt {
     None,
     /// It takes a proof that the sink works to blame the entry.
     SetUp,
-    /// The sink ran out of time or memory, as it also does for a good entry that waits for a lock. No entry is blamed.
-    Load,
+    /// Nothing can show that it is the entry's fault, as with a time-out or a webhook's 404. No entry is blamed.
+    Lasting,
 }
 
 impl Rejection {
@@ -62,16 +62,18 @@ impl Blame {
         Self { sieves, suspects: HashMap::new(), is_sound: false, halved: None }
     }
 
-    /// Notes that the sink takes data at present.
-    pub fn note_proof(&mut self) {
-        self.is_sound = true;
+    /// Notes whether a trial has shown that the sink takes data at present.
+    pub fn note_trial(&mut self, is_sound: bool) {
+        self.is_sound = is_sound;
     }
 
-    /// The entry that a failure points to, if it takes a proof that the sink works to blame it.
-    pub fn suspect<'a>(&mut self, batch: &'a AppBatch, taken: &Result<()>) -> Option<&'a Entry> {
+    /// The entry that a failure points to and its error, if it takes a proof that the sink works to blame it.
+    pub fn suspect<'a>(&mut self, batch: &'a AppBatch, taken: &Result<()>) -> Option<(&'a Entry, String)> {
         let why =
             taken.as_ref().err()?.downcast_ref().filter(|why: &&Rejection| why.doubt == Doubt::SetUp)?;
-        batch.entries.first().filter(|_| size(batch) == 1 && !self.is_proved_bad(batch, why))
+        let entry = batch.entries.first().filter(|_| size(batch) == 1)?;
+        self.is_proved_bad(batch, why);
+        Some((entry, why.said.clone()))
     }
 
     /// Takes in a failure that may be the set-up's. One that is news voids what the sink has taken before it.
@@ -106,7 +108,7 @@ impl Blame {
         let is_sure = match why.doubt {
             Doubt::None => true,
             Doubt::SetUp => self.is_proved_bad(batch, why),
-            Doubt::Load => false,
+            Doubt::Lasting => false,
         };
         feed.reject(&error, is_sure);
         Ok(())

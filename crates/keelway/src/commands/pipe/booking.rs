@@ -104,12 +104,14 @@ impl Booking<'_> {
 
     async fn book(&mut self, session: &mut Session<'_>, batch: &AppBatch) -> Result<()> {
         let mut booked = session.book(batch).await;
-        if let Some(suspect) = self.blame.suspect(batch, &booked)
-            && self.takes_a_neighbour(session, suspect).await?
+        if let Some((suspect, said)) = self.blame.suspect(batch, &booked)
+            && let Some(is_sound) = self.try_others(session, suspect, &said).await?
         {
+            self.blame.note_trial(is_sound);
             // The set-up may have been mended just now.
-            self.blame.note_proof();
-            booked = session.book(batch).await;
+            if is_sound {
+                booked = session.book(batch).await;
+            }
         }
         if let (Ok(()), Some(last)) = (&booked, batch.entries.iter().rfind(|entry| is_data(entry))) {
             self.witness = Some(last.clone());
@@ -124,12 +126,20 @@ impl Booking<'_> {
         booked
     }
 
-    /// Without this, a suspect would hold up the entries behind it until another namespace had data.
-    async fn takes_a_neighbour(&mut self, session: &mut Session<'_>, suspect: &Entry) -> Result<bool> {
-        if let Some(witness) = &self.witness
-            && session.would_take(suspect, witness).await?
-        {
-            return Ok(true);
+    /// Whether the table takes data in a suspect's place, which failed as `said`. A trial that fails in another way shows
+    /// nothing, since a payload that is booked may be turned down as a repeat.
+    async fn try_others(
+        &mut self,
+        session: &mut Session<'_>,
+        suspect: &Entry,
+        said: &str,
+    ) -> Result<Option<bool>> {
+        let mut is_sound = None;
+        if let Some(witness) = &self.witness {
+            match session.try_out(suspect, witness).await? {
+                None => return Ok(Some(true)),
+                Some(error) => is_sound = (error == said).then_some(false),
+            }
         }
         let (first, last) = suspect.batch().map_or((suspect.seq, suspect.seq), |all| all.into_inner());
         let read = Read { access: Access::Key(self.group.key.clone()), ..Read::new(suspect.write.body.ns) };
@@ -142,9 +152,9 @@ impl Booking<'_> {
             while let Some(Ok(batch)) = reader.next_batch().await {
                 for other in batch.entries.into_iter().filter(is_data) {
                     let began = Instant::now();
-                    if session.would_take(suspect, &other).await? {
+                    if session.try_out(suspect, &other).await?.is_none() {
                         self.witness = Some(other);
-                        return Ok(true);
+                        return Ok(Some(true));
                     }
                     spent += began.elapsed();
                     if spent >= TRIALS_TIME {
@@ -153,7 +163,7 @@ impl Booking<'_> {
                 }
             }
         }
-        Ok(false)
+        Ok(is_sound)
     }
 }
 

@@ -266,9 +266,6 @@ impl Session<'_> {
                     );
                 }
             }
-            if *said.code() == SqlState::NOT_NULL_VIOLATION && self.is_unfilled(said).await? {
-                return Err(failure(error).context("nothing fills that column: give it a default"));
-            }
             // What also fails with no rows is not their fault.
             if super::blame::size(batch) <= 1
                 && let Err(bare) = self.insert(claim, &work, &[], &[], told.as_ref().map(|_| "[]")).await?
@@ -276,7 +273,7 @@ impl Session<'_> {
             {
                 return Err(failure(bare));
             }
-            bail!(Rejection { said: format!("PostgreSQL: {}", said.message()), doubt });
+            bail!(Rejection { said: words(said), doubt });
         }
         self.known.extend(cursors.iter().map(|cursor| (cursor.ns.to_string(), cursor.to_string())));
         self.last_moved = cursors.first().map(|cursor| cursor.ns.to_string());
@@ -329,20 +326,16 @@ impl Session<'_> {
         self.is(IS_KEY, &[(table, Type::TEXT), (&schema, Type::TEXT), (&index, Type::TEXT)]).await
     }
 
-    /// Whether the column that lacks a value would lack it in any row.
-    async fn is_unfilled(&self, error: &DbError) -> Result<bool> {
-        let names = [Some(self.database.table.as_str()), error.schema(), error.table(), error.column()];
-        self.is(sql::IS_UNFILLED, &names.each_ref().map(|name| (name as _, Type::TEXT))).await
-    }
-
-    /// Whether the table would take the payload of `other` in the place of `entry`. Nothing is booked.
-    pub async fn would_take(&mut self, entry: &Entry, other: &Entry) -> Result<bool> {
+    /// Tries the payload of `other` in the place of `entry`, and returns what a rejection of that would say. Nothing is booked.
+    pub async fn try_out(&mut self, entry: &Entry, other: &Entry) -> Result<Option<String>> {
         let is_text = self.as_text(other.write.payload().map(|bytes| &bytes[..])).await?.is_some();
         let trial = sql::trial(&self.database.table, entry, other, is_text);
         let tried = async {
             match self.client.batch_execute(&trial).await {
-                Err(error) if Fault::of(&error) != Fault::Outage => Ok(false),
-                tried => tried.map(|()| true),
+                Err(error) if Fault::of(&error) != Fault::Outage => {
+                    Ok(Some(error.as_db_error().map(words).unwrap_or_default()))
+                }
+                tried => tried.map(|()| None),
             }
         };
         self.database.answer(tried).await
@@ -370,6 +363,10 @@ impl Session<'_> {
         }
         Ok(text)
     }
+}
+
+fn words(error: &DbError) -> String {
+    format!("PostgreSQL: {}", error.message())
 }
 
 fn columns(claim: Claim) -> (Vec<i16>, i64) {

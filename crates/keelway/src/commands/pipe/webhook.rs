@@ -13,8 +13,6 @@ const BODY_BYTES: usize = 1_000_000;
 
 /// The answers that blame what was sent, and not the address or the right to use it.
 const USUAL_REJECTIONS: [u16; 5] = [400, 409, 413, 422, 500];
-/// So many follow any other rejection, since a balancer may take a sound server and a faulty one in turn.
-const EMPTY_BODIES: usize = 2;
 const USER_AGENT: &str = concat!("keelway/", env!("CARGO_PKG_VERSION"));
 
 pub struct Webhook {
@@ -70,14 +68,14 @@ impl Webhook {
         patience.outlast(step).await
     }
 
-    /// Any answer can be an entry's fault, as when a firewall dislikes a payload. But it fails if the webhook gives the
-    /// same one to an empty body.
+    /// An unusual answer can be an entry's fault, as when a firewall dislikes a payload, or that of one server among
+    /// several. It fails if the webhook gives the same one to an empty body.
     async fn rejection(&self, fence: Option<u64>, status: StatusCode) -> Result<Rejection> {
-        let is_sure = USUAL_REJECTIONS.contains(&status.as_u16());
-        for _ in (0..EMPTY_BODIES).filter(|_| !is_sure) {
-            ensure!(self.sieves && self.send(fence, Bytes::new()).await? != status, answered(status));
+        if USUAL_REJECTIONS.contains(&status.as_u16()) {
+            return Ok(Rejection::sure(answered(status)));
         }
-        Ok(Rejection { said: answered(status), doubt: if is_sure { Doubt::None } else { Doubt::SetUp } })
+        ensure!(self.sieves && self.send(fence, Bytes::new()).await.ok() != Some(status), answered(status));
+        Ok(Rejection { said: answered(status), doubt: Doubt::Lasting })
     }
 
     /// The answer to one body, unless that is an outage.

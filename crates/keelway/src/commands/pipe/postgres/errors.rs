@@ -21,9 +21,10 @@ const POOLERS_OUTAGES: [&str; 6] = [
 ];
 /// A statement has run out of time, memory or temporary files. Where it has no rows to blame, that is an outage.
 const STRAINS: [&str; 3] = ["57014", "53200", "53400"];
-/// A bad value, a constraint, and a value that is too large. Only a used-up sequence among them is never a row's fault.
+/// A bad value, a constraint, and a value that is too large.
 const OF_A_ROW: [&str; 3] = ["22", "23", "54"];
-const USED_UP: &str = "2200H";
+/// Those among them that a migration or time often causes: a column with no value, and a used-up sequence.
+const OF_EITHER: [&str; 2] = ["23502", "2200H"];
 
 /// Whose fault it is that a statement with rows has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,8 +51,8 @@ impl Fault {
             Some("exec_stmt_raise") => Self::Batch(Doubt::None),
             // A missing partition has the code of a broken check.
             Some("ExecFindPartition") => Self::Batch(Doubt::SetUp),
-            _ if is_in(said, &OF_A_ROW) && !is_in(said, &[USED_UP]) => Self::Batch(Doubt::None),
-            _ if is_in(said, &STRAINS) => Self::Batch(Doubt::Load),
+            _ if is_in(said, &OF_A_ROW) && !is_in(said, &OF_EITHER) => Self::Batch(Doubt::None),
+            _ if is_in(said, &STRAINS) => Self::Batch(Doubt::Lasting),
             _ => Self::Batch(Doubt::SetUp),
         }
     }

@@ -117,16 +117,6 @@ pub const IS_KEY: &str = "
                 where attrelid = indrelid and attnum in (indkey[0], indkey[1]) and attname in ('ns', 'seq'))
     )";
 
-/// Whether nothing fills the column `$4` of the table `$3` in the schema `$2`, which is the table `$1`.
-pub const IS_UNFILLED: &str = "
-    select exists (
-        select from pg_attribute where attrelid = to_regclass($1) and attname = $4 and not atthasdef
-            and attname not in ('signer', 'data', 'bytes')
-            and attrelid = to_regclass(quote_ident($2) || '.' || quote_ident($3))
-            -- These bits mean a trigger before each row's insert.
-            and not exists (select from pg_trigger where tgrelid = attrelid and tgtype & 7 = 7)
-    )";
-
 pub fn has_rows(table: &str) -> String {
     format!("select exists (select from {table} where (ns, seq) in (select unnest($1), unnest($2)))")
 }
