@@ -289,7 +289,7 @@ impl Sweep<'_> {
         let is_foreign =
             |lot: Option<&History>| listing.is_foreign || (lot.is_some() && self.is_foreign(listing, lot));
         let name = handover.name(&self.rights.catalog.last_joining(&self.app.key.public()).to_string());
-        let _turn = self.app.policies.take().await;
+        let _turn = self.app.turn(listing.ns).await?;
         self.app.hand_over_one(handover, listing.ns, name, is_foreign).await
     }
 }

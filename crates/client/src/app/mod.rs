@@ -267,6 +267,17 @@ impl App {
         read.map_err(|error| AppError::Read(ns, error))
     }
 
+    /// Waits for room for a namespace's policy. One whose committee is down takes none of the few turns of large ones.
+    async fn turn(&self, ns: NsId) -> Result<Option<tokio::sync::SemaphorePermit<'_>>, AppError> {
+        if self.policies.are_scarce()
+            && let Err(error @ ReadError::Timeout(_)) =
+                self.client.head(ns, Access::Key(self.key.clone())).await
+        {
+            return Err(AppError::Read(ns, error));
+        }
+        Ok(self.policies.take().await)
+    }
+
     /// That of any namespace which this key has just created.
     fn new_history(&self) -> History {
         let first = FirstPolicy::plain(self.client.network(), self.key.public(), "");

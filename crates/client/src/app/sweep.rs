@@ -378,7 +378,7 @@ impl<'a> Sweep<'a> {
         if ns == app.catalog {
             return nothing(Swept::Settled);
         }
-        let mut turn = app.policies.take().await;
+        let mut turn = app.turn(ns).await?;
         let (lot, head) = match app.history(ns).await {
             Err(AppError::Read(_, ReadError::NotFound)) => return nothing(Swept::Skipped(Skip::Absent)),
             Err(AppError::Read(_, ReadError::NotReader))

@@ -26,8 +26,15 @@ impl Turns {
 
     pub async fn take(&self) -> Option<SemaphorePermit<'_>> {
         let _front = self.front.lock().await;
-        let share = self.keys.load(Relaxed).div_ceil(KEYS_PER_TURN).clamp(1, POLICIES_IN_FLIGHT as u64 / 2);
-        self.free.acquire_many(share as u32).await.ok()
+        self.free.acquire_many(self.share()).await.ok()
+    }
+
+    fn share(&self) -> u32 {
+        self.keys.load(Relaxed).div_ceil(KEYS_PER_TURN).clamp(1, POLICIES_IN_FLIGHT as u64 / 2) as u32
+    }
+
+    pub fn are_scarce(&self) -> bool {
+        self.share() > 1
     }
 
     /// A large policy counts at once, and is forgotten slowly.
