@@ -492,3 +492,28 @@ fn an_apps_resumption_repeats_the_lost_rotation_of_a_private_catalog_in_its_lots
     shell.ok("keelway write lot bid --key fresh");
     assert_eq!(shell.json(5, "keelway write lot bid")["reason"], "not_writer");
 }
+
+#[test]
+fn an_apps_resumption_opens_a_lot_whose_listing_was_withheld() {
+    // A leader that has already noticed its members' silence takes no listing.
+    let is_withheld = |_| {
+        let shell = Shell::with_network(3);
+        shell.ok("cp home/dev/keys/steward.key home/keys; keelway ns create first --app house");
+        shell.ok("keelway ns create lot --app other");
+        shell.ok(r#"keelway read other --json | jq -j 'select(.kind == "data").data' >listing"#);
+        let leader = text(&shell.json(0, "keelway ns show house")["leader"]);
+        let (own, others): (Vec<_>, Vec<_>) =
+            shell.nodes().into_iter().partition(|node| node["name"] == *leader);
+        let (url, pids) = (text(&own[0]["url"]), format!("{} {}", others[0]["pid"], others[1]["pid"]));
+        let list = format!(r#"keelway write house "$(cat listing)" --node {url} --timeout 2s"#);
+        shell.ok(&format!(
+            "kill -STOP {pids}; {list} || true; kill -KILL {pids}; {}",
+            on(&leader, "--replace")
+        ));
+        let _running = recover_from(&shell, &format!("{leader}.kwb"));
+        shell.ok("keelway ns resume house --app");
+        let is_listed = shell.ok("keelway app list house").contains("lot");
+        is_listed.then(|| shell.ok("keelway write lot bid")).is_some()
+    };
+    assert!((0..10).any(is_withheld));
+}
