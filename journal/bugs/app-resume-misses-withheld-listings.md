@@ -7,4 +7,4 @@ A model that tested this release's fixes found it. The command read the listings
 
 It now resumes the catalog first. Only a step that would shut this key out, which is a change of owners or a deletion, waits with the rest of the catalog's steps until every lot has had its turn. So a run that is cut short can always be repeated.
 
-The script shows it. The earlier test of a lost rotation still passes.
+The test is `an_apps_resumption_opens_a_lot_whose_listing_was_withheld`.

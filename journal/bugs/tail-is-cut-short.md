@@ -1,6 +1,6 @@
 # A survivor's tail ended at 4 MiB, and the roster had none
 
-Scripts: none
+Scripts: `revocations-outgrow-survivors-tail`
 State: fixed
 
 A model found both while it built [the withholding of a survivor's last writes](../withheld-entries.md). What was left out was only archived.
@@ -20,7 +20,9 @@ A leader now takes no more of a namespace's writes while 5 MiB of it are uncommi
 
 **The cost.** One namespace carries at most 5 MiB for each commit's round trip, which is 150 MB a second at 35 ms, where bulk had 200. The auction's spike is a tenth of that. Leaders of 0.6.0 have no such limit, but nothing is withheld until all nodes have upgraded.
 
-The test is `a_recovery_keeps_all_that_a_distant_committee_can_have_in_flight`.
+At first revocations and other changes passed that limit, as they pass the one on bulk. A model that tested the fix sent 18 revocations of 16,000 keys, and lost the grant after them. They now wait for a commit too, and then go first.
+
+The tests are `a_recovery_keeps_all_that_a_distant_committee_can_have_in_flight` and the next.
 
 ## The roster
 

@@ -166,7 +166,7 @@ impl Lead {
                 if is_bulk { self.room_for_bulk(draft.answers.bulk_bytes, &host.tuning) } else { Some(room) };
             let room_in_tail = tails.room_for(ns);
             self.full_at = room_in_tail.map_or(Some(replica.raft.commit()), |_| self.full_at);
-            let allowed = allowed.min(room_in_tail).max(queue.urgent_share());
+            let allowed = allowed.max(queue.urgent_share()).min(room_in_tail);
             let Some(share) = allowed.map(|allowed| allowed.min(fair.clamp(room / (turns - turn), room)))
             else {
                 self.queues.set_aside(ns, queue);

@@ -53,6 +53,30 @@ fn a_recovery_keeps_all_that_a_distant_committee_can_have_in_flight() {
     needs("core.tails_fit_one_batch", KEPT, || heedless(script));
 }
 
+#[test]
+fn not_even_a_revocation_joins_a_full_tail() {
+    const WAITS: &str = "it waits for a commit";
+    let script = || {
+        let mut plan = two_committees(7);
+        (plan.tuning.bulk_flight_bytes, plan.tuning.large_out_bytes) = (16 << 20, 16 << 20);
+        let mut stage = staged(plan, right())?;
+        let ban = Change::Revoke { keys: vec![stage.bidder.public()], grants: Grants::Stand };
+        let app = stage.app.clone();
+        let mut drafts = vec![Draft::data(app.ns, &app.owner, vec![0; 500_000]); 14];
+        drafts.push(Draft::new(app.ns, &app.owner, Action::change(ban)));
+        let (outcomes, _) = recover_unheard(&mut stage, |stage| {
+            let mut send = |draft| {
+                let user = stage.via(A);
+                stage.run_for(ms(3)).expect("nothing fails");
+                stage.send(user, draft, ms(5_000))
+            };
+            drafts.into_iter().map(&mut send).collect()
+        })?;
+        expect(!matches!(outcomes[14], Outcome::Saved(_)), WAITS)
+    };
+    needs("core.tails_fit_one_batch", WAITS, || heedless(script));
+}
+
 /// The roster after a recovery from a member whose tail has these writes, which were all saved.
 fn roster_after(stage: &mut Stage, drafts: Vec<Draft>) -> Result<keelway_roster::Roster, Failure> {
     let user = stage.via(A);
