@@ -1,6 +1,6 @@
 # Replacing a node's key could stop a committee, or never end
 
-Scripts: `power-cut-in-rotate-key-stops-network`, `two-rotations-leave-no-spare`, `repeated-rotation-waits-for-ever`, `drained-node-loses-seat-to-new-key`, `rotation-ends-reinstalled-node`, `cut-rotation-stops-every-repair`, `cut-rotation-bars-backup`
+Scripts: `power-cut-in-rotate-key-stops-network`, `two-rotations-leave-no-spare`, `repeated-rotation-waits-for-ever`, `drained-node-loses-seat-to-new-key`, `rotation-ends-reinstalled-node`, `cut-rotation-stops-every-repair`, `cut-rotation-bars-backup`, `self-finished-rotation-swallows-the-next`
 State: fixed
 
 A model that tested 0.6.0 found these. The simulator had hidden the first, since it vouched for everybody while a key was changing.
@@ -15,8 +15,9 @@ A model that tested 0.6.0 found these. The simulator had hidden the first, since
 | `ns move --to NAME` found two nodes | The address book keeps a former key for a while | It leaves out the keys that the roster has replaced | `a_name_stands_for_the_present_key_in_a_move` |
 | A change that was cut short before the restart held up every other repair, and its repeat then lacked a spare | The plan for the new key came first, though that had not started | Only a key that runs is planned for, and its seat waits meanwhile | `a_next_key_that_has_yet_to_start_holds_up_no_other_repair` |
 | `node backup` failed between the swap of the key files and the restart | It held the folder's label against the new key | It takes the former key too | `a_node_whose_key_files_are_swapped_gives_a_backup_before_it_restarts` |
+| After a change had ended without its command, the next `rotate-key` exited 0 and changed nothing | The former key's file was still there, so it was taken for a repeat | A command that finds the last change over makes another | `a_node_whose_change_of_key_was_cut_short_takes_its_next_key_by_itself` |
 
-A model that tested the first fixes found the last two. Those fixes also let a node take its next key in the middle of a repeat, which then failed. The command now holds a lock on the key file.
+A model that tested the first fixes found the last three. Those fixes also let a node take its next key in the middle of a repeat, which then failed. The command now holds a lock on the key file.
 
 The command now also exits 5 if the node's disk is nearly full, and once nothing has moved for two minutes.
 

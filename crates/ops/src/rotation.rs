@@ -58,18 +58,34 @@ struct Replica {
     outgoing: Vec<PublicKey>,
 }
 
+impl Status {
+    /// How many of the node's committees have yet to seat `key`.
+    fn awaited(&self, key: PublicKey) -> usize {
+        self.replicas.iter().filter(|seat| !(seat.members.contains(&key) && seat.outgoing.is_empty())).count()
+    }
+
+    fn has_taken(&self, key: PublicKey) -> bool {
+        self.node == key && self.listed && self.awaited(key) == 0
+    }
+}
+
 impl<'a> Rotation<'a> {
     pub async fn of(config: &'a Config, admin: AdminPort, client: &Client) -> Result<Self> {
         let (_hold, former) = (keyfile::hold(&config.key_file)?, keyfile::former(&config.key_file));
         // A repeat may find the node in the middle of its restart.
         let patience = if former.exists() { PATIENCE } else { Duration::ZERO };
-        let Status { node: running, disk_full: is_full, .. } = watch(&admin, patience, |_| true).await?;
+        let status = watch(&admin, patience, |_| true).await?;
+        let (running, is_full) = (status.node, status.disk_full);
         let key = keyfile::read(&config.key_file)?.public();
         let mut old = keyfile::find(&former)?.unwrap_or(key);
         // The operator may have swapped the two files, and only the roster says which key is the later.
         if old != key && roster::read(client).await?.heir(key) == Some(old) {
             anyhow::ensure!(running == key, "the key files are swapped: restart the node, or swap them back");
             std::fs::rename(former, keyfile::next(&config.key_file))?;
+            old = key;
+        } else if old != key && status.has_taken(key) {
+            // The last change has ended without its command, and its key may have leaked since.
+            std::fs::remove_file(former).context("cannot delete the old key")?;
             old = key;
         }
         anyhow::ensure!(
@@ -117,20 +133,19 @@ impl<'a> Rotation<'a> {
             // The node may be gone before its answer is.
             _ = self.admin.post("/restart", serde_json::json!({})).await;
         }
-        let is_taken = |seat: &Replica| seat.members.contains(&new) && seat.outgoing.is_empty();
-        let awaited = |status: &Status| status.replicas.iter().filter(|seat| !is_taken(seat)).count();
-        let is_done = |status: &Status| status.node == new && status.listed && awaited(status) == 0;
-        let progress = |status: &Status| Some((status.node, awaited(status), status.counters.catch_up_bytes));
+        let progress =
+            |status: &Status| Some((status.node, status.awaited(new), status.counters.catch_up_bytes));
         let mut before = None;
         loop {
             let status =
-                watch(&self.admin, PATIENCE, |status| is_done(status) || progress(status) != before).await;
+                watch(&self.admin, PATIENCE, |status| status.has_taken(new) || progress(status) != before)
+                    .await;
             let status =
                 status.context("the node does not answer: see its log, start it, and repeat this")?;
-            if is_done(&status) {
+            if status.has_taken(new) {
                 break;
             } else if std::mem::replace(&mut before, progress(&status)) == before {
-                return Ok(Finish::Stalled(awaited(&status)));
+                return Ok(Finish::Stalled(status.awaited(new)));
             }
             tokio::time::sleep(GLANCE).await;
         }

@@ -165,6 +165,11 @@ fn a_node_keeps_its_name_and_a_recovery_does_not_wait_for_its_former_key() {
     shell.ok("keelway node drain node1 --undo --key acme; keelway status | grep '5 of 5 nodes answer'");
     shell.ok("keelway write auction kept");
     ["node2", "node4", "node5"].iter().for_each(|node| kill(shell, node));
+    // A survivor that still leads may store more entries after its backup, and the plan would then ask for another.
+    for survivor in [0, 2] {
+        let admin = text(&shell.nodes()[survivor]["admin"]);
+        eventually(shell, &format!("curl -s {admin}/status | grep '\"leader\":null'"));
+    }
     shell.ok(
         "for node in node1 node3; do keelway node backup $node.kwb --config home/dev/$node/node.toml; done
               keelway recover plan *.kwb --lost node2,node4,node5 --out plan --timeout 10s
@@ -280,6 +285,9 @@ fn a_node_whose_change_of_key_was_cut_short_takes_its_next_key_by_itself() {
     shell.ok("rm home/dev/node1/node.key.old");
     let next = keelway_node::keyfile::read(&shell.path("home/dev/node1/node.key.next")).unwrap().public();
     eventually(&shell, &format!("curl -s {admin}/status | grep '\"node\":\"{next}\"'"));
-    shell.ok(&format!("{ROTATE}; keelway status | grep '4 of 4 nodes answer'"));
+    eventually(&shell, &format!("curl -s {admin}/status | grep '\"listed\":true'"));
+    // That change is over, so the command makes another.
+    assert_ne!(shell.json(0, ROTATE)["key"], next.to_string());
+    shell.ok("keelway status | grep '4 of 4 nodes answer'");
     assert_eq!(shell.ok("cd home/dev/node1; ls node.key*"), "node.key");
 }
