@@ -47,3 +47,6 @@ Three nodes shared four cores of a crowded host, with their data in memory. 0.6.
 The clients' times are those of [fetching every trim](bugs/long-policy-fills-clients.md).
 
 The first run of the backup at version 12 failed. It read the policy in one step, and its caller gave up after 10 s of silence. It now sends an empty claim after each step, which the real one replaces.
+
+`ten-million-trims` does the same on this release alone, with the trims themselves trimmed, and kills any node that passes 1 GiB. In its one whole run the copy took 24 s, a restart 0.8 s, a write 0.11 s, a read 0.01 s and the backup 29 s. The neighbour's slowest write took 60 ms.
+The highest peak of a node was 852 MiB. That counts the making of the trims and the copy, and the run does not tell which of them it came from. It took 461 s of the runner's 480, and three runs on more crowded cores ran out of time.
