@@ -20,7 +20,7 @@ A model that had not made them also read the changes to tests since `65b60282` t
 | A record changed no policy until every reader had begun | The race is back. A reader must start at entry 1, or at the floor of a trim that was sent before it began |
 | An entry that was both handled and dead-lettered was only counted | That fails, unless it was the last batch under its fence and a later fence rejected it |
 
-Each of the record's two new checks has a planted fault for readers and one for groups.
+Each of the record's two new checks has a planted fault for readers and one for groups. A load that held its readers back for 12 s had 24 starts past a trim and four floors that a recovery lost, and passed.
 
 A record with four recoveries then failed an older check: seven readers were told to undo an entry that remained. The entry had been [withheld](withheld-entries.md), and came back with the resumption, as designed. The judge now allows that only for entries that a `Resume` in the final log names as withheld, and only if they were read before it.
 
@@ -83,7 +83,7 @@ TypeScript's test of a slow node delayed receipts by 2 s, which is just when a c
 |---|---|
 | The bug scripts, and the shipped binary | CI runs those of `bugs/in-ci.txt` on the release binary, and then the outside check at a busy rate |
 | The IFMA verifier | [A node tries it at each start](bugs/verifier-is-not-tried.md), and the tests say when they skip it |
-| Steering in storms | A quarter of the plans steer. Clients moved in 15 of the first 1,500 storms |
+| Steering in storms | It was tried, and is not kept yet. With `most_gateways` at 2 in half of the busy plans, clients moved in 72 of 8,000 storms, and none of those failed. But the new draws brought [a stall that has no cure](bugs/seeds-that-still-fail.md) into the sample that CI runs |
 | Steering in restores, and hubs on links under load | Only `outside/run --hubs` runs hubs, on demand |
 | A change of threads during a fault | No test aims at one, or shows that one has happened |
 
