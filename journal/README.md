@@ -111,6 +111,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [How a flush reaches the disk](flushes.md)
 - [Telling a torn tail from damage](torn-or-damaged.md)
 - [Forgetting the IDs of trimmed writes](forgetting-ids.md)
+- [Stored sums of long policies](stored-sums.md)
 - [History beyond a disk](archives.md)
 - [Dropped payloads are overwritten where they lie](erasure.md)
 - [When every member takes the same way out](full-disks.md)
@@ -179,6 +180,7 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 - [Each HTTP request is a client](http-api.md)
 - [The proxy as a whole client, and dated receipts](proxy.md)
 - [Groups of workers](groups.md)
+- [Whose fault a sink's failure is](whose-fault.md)
 - [Starting at the right place, and watching a price](watching-a-price.md)
 - [Seeing the whole network from one node](console.md)
 - [Health checks that try the committee](health-checks.md)
@@ -190,9 +192,13 @@ so use [the manual](../README.md#documents) and [the architecture](../ARCHITECTU
 
 ### Testing
 
+- [Trying to break 0.7.0](breaking-0.7.0.md)
 - [Trying to break batches, steered clients and forgotten IDs](breaking-batches-and-hubs.md)
 - [Trying to break the later fixes and the speed work of 0.6.0](breaking-0.6.0.md)
 - [Checking recoveries from outside](recoveries-under-load.md)
+- [Making loose checks strict](strict-checks.md)
+- [Where the known bugs of 0.6.0 stand](known-bugs-of-0.6.0.md)
+- [Settling orders with nobody stepping in](settling.md)
 - [The simulator](simulator.md)
 - [Traps](traps.md)
 - [Why a million seeds missed wrong clocks, falling floors and full disks](what-seeds-missed.md)

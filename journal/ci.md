@@ -15,3 +15,11 @@ The first run shared its host with other builds, at a load of 90 to 170, and too
 The suite mostly waits, and has since gone from four processes to eight.
 
 The second run, on the same busy host, took 17 minutes. The build took 7 of them, the suite 476 s, the seeds 486 s and the search 431 s. The search ended last, so it now starts in the first wave. No quiet run has been timed.
+
+## The release binary
+
+CI ran only debug builds, and none of the bug scripts. `.ci/shipped` now runs last, by itself, so that the other steps do not crowd it. It takes the release binary through 248 scripts, and through the outside check with both SDKs at a busy rate.
+
+The scripts are those for the losses and wrong answers of 0.6.0 that took at most 40 s, and all others that took at most 6 s and time nothing. None needs an earlier build. Each ran ten times, eight at once on four crowded cores. One of those 2,490 runs failed, and that showed [a real fault](bugs/first-word-of-time-waits-for-dial.md).
+
+The step takes 145 s. On a host with a load of 60 to 200 from other work, all of CI took 18 and 19 minutes. A rush of 40,000 writes a second was left out, since its evidence needs a calm host.

@@ -89,7 +89,7 @@ That is more than the promises allow, so a storm now counts a node with such rot
 Storms 1100000000..1100060000 ran on `fd3f2a98`, and only that one failed. Of restores 1110000000..1110007500, seed 1110005427 fails: a client takes an honest node for a liar, since "it showed 6 entries where there are 7".
 [It had staged a limit](emptied-majority-makes-quorum.md). The host was too busy for 100,000 of either.
 
-On `ed545f42`, the 80,000 storms 1210000000..1210080000 all passed, and so did restores 1203011155 and 1203012930, which had stalled beside [the late flush](../lone-write-on-disk.md#why-the-second-flush-is-back).
+On `ed545f42`, the 100,000 storms 1210000000..1210100000 all passed, and so did restores 1211000000..1211005000, and 1203011155 and 1203012930, which had stalled beside [the late flush](../lone-write-on-disk.md#why-the-second-flush-is-back).
 The outside check passed once on that build, with `--upgrade-from` 0.6.0 and 829,031 saved writes. Of the 820 scripts that should pass, 793 did in one run on a crowded host, and 23 could not be set up, nearly all for lack of older builds.
 `sweeps-chase-steady-grants` and `readers-hold-up-writes` missed their times, and passed on a calmer host. `recovered-lot-shuts-out-old-clients` fails as it does on 0.6.0, and `leaderless-child-is-forked` [fails at times](restored-parent-forks-living-child.md).
 
