@@ -82,6 +82,9 @@ with Distant(13, ("--no-tickets", "--members", "5"), STILL) as net:
     time.sleep(2)
     net.leader("orders") is leader or setup_failed("the leader has changed")
 
+    journal = lambda: b"".join(file.read_bytes() for file in survivor.folder.glob("data/journal/*"))
+    counts = lambda stored: [stored.count(bytes.fromhex(crowd[-1])) for crowd in crowds]
+    granted = counts(journal())
     for node in slow:
         node.child.send_signal(signal.SIGSTOP)
     before, began = written(survivor), time.monotonic()
@@ -89,13 +92,13 @@ with Distant(13, ("--no-tickets", "--members", "5"), STILL) as net:
     wait(lambda: written(survivor) > before + min(len(crowds), 14) * 528_000, 6)
     print("the survivor has written", written(survivor) - before, "bytes in", time.monotonic() - began, "s")
     sent.append(pool.submit(owner.grant, ns, [newcomer], "writer"))
-    journal = lambda: b"".join(file.read_bytes() for file in survivor.folder.glob("data/journal/*"))
     wait(lambda: bytes.fromhex(newcomer) in journal(), 3)
     time.sleep(0.2)
     cut_power([survivor])
-    # A leader may keep the last ones back. A revoked key is in the journal twice, with its grant.
+    # A leader may keep the last ones back.
     stored = journal()
-    had = [stored.count(bytes.fromhex(crowd[-1])) > 1 for crowd in crowds] + [bytes.fromhex(newcomer) in stored]
+    had = [now > then for now, then in zip(counts(stored), granted)] + [bytes.fromhex(newcomer) in stored]
+    print("copies of each grant:", granted, "and the survivor has", sum(had))
     sum(had) >= 8 or setup_failed("the survivor's tail is short")
     for node in slow:
         node.child.send_signal(signal.SIGCONT)
