@@ -18,8 +18,9 @@ The judge knows which orders are bad. So it demands more than a row or a letter:
 | With the fixes to sinks, seed 1 | 600 | 156, of which 16 were failovers | 216,961 and 2,666 | 152 | 0 |
 | The same, seed 2, at 1,000 orders a second | 600 | About 150 | 513,047 and 6,281 | 150 | Not finished 300 s after the last order |
 | With proofs before letters, seed 2 | 600 | 150, of which 12 were failovers | 213,080 and 2,608 | 152 | 0 |
+| With trials that void a proof, seed 3 | 600 | 151, of which 13 were failovers | 214,326 and 2,507 | 167 | 0 |
 
-The host was crowded, and everything ran on three cores, beside other tests. The workers of the first and third runs finished 39 and 206 s after the last order. The first two runs also had orders that ran out of time, which [no longer make letters](whose-fault.md). CI runs one round of the faults.
+The host was crowded, and everything ran on three cores, beside other tests. The workers of the three sound runs finished 39, 206 and 23 s after the last order. The first two runs also had orders that ran out of time, which [no longer make letters](whose-fault.md). CI runs one round of the faults.
 
 ## What bad orders cost
 
