@@ -16,7 +16,7 @@ mod verifiers;
 pub use backups::backup;
 pub use cluster::node;
 pub use disks::{disk, records};
-pub use messages::{decree, file, peer, reply, request, roster, run, text};
+pub use messages::{decree, file, peer, reply, request, roster, run, sum, text};
 pub use parcels::parcels;
 pub use pieces::pieces;
 pub use verifiers::verifiers;

@@ -216,7 +216,26 @@ pub fn seeds() -> Vec<(&'static str, Vec<u8>)> {
             .to_string()
             .into_bytes(),
     ));
+    let mut folded = keelway_log::Folded::default();
+    for entry in published_changes() {
+        folded.add(&entry);
+        seeds.push(("sum", encode(&folded)));
+    }
     seeds
+}
+
+fn published_changes() -> impl Iterator<Item = keelway_format::Entry> {
+    let entries = published_writes().into_iter().zip(1..);
+    let entries = entries.filter(|(write, _)| write.payload().is_none());
+    entries.map(|(write, seq)| keelway_format::Entry { seq, time: Time(seq), write })
+}
+
+/// A stored sum of policy entries.
+pub fn sum(bytes: &[u8]) {
+    if let Ok(folded) = decode::<keelway_log::Folded>(bytes) {
+        let again = encode(&folded);
+        assert_eq!(decode::<keelway_log::Folded>(&again).map(|folded| encode(&folded)).ok(), Some(again));
+    }
 }
 
 /// Roster records, each folded in as if every operator and node had signed it in turn.
