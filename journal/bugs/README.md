@@ -6,25 +6,28 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [A bare majority with one damaged member calls a namespace absent](bare-majority-calls-namespace-absent.md) |  |
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
+| [One entry that no backup holds costs a recovery all later ones](entries-behind-a-gap-are-left-out.md) |  |
 | [Ranges through a very distant member may never finish](far-readers-never-finish.md) |  |
 | [A node takes fewer follows than 0.5.0 did](fewer-follows-than-before.md) |  |
 | [One dead node with no seat stops every move of the roster's committee, and `status` gives a false reason](first-joiner-holds-rosters-moves.md) | `first-joiner-holds-rosters-moves`, `roster-move-waits-for-first-joiner` |
 | [On a starved host, readers of a heavy namespace stay behind after a fault](heavy-readers-stay-behind.md) |  |
-| [A long history of policy stops other work](long-policy-stops-other-work.md) | `readers-of-ageing-lot-stop-cleaning`, `restart-after-moves-stops-cleaning`, `trims-make-waking-unbounded`, `trimmed-queue-bars-backup` |
-| [A lost later closing time cannot always be saved again](lost-closing-time-is-not-saved-again.md) |  |
-| [Replacing a node's key can stop a committee, or never end](old-and-new-keys-count-as-two.md) | `power-cut-in-rotate-key-stops-network`, `two-rotations-leave-no-spare`, `repeated-rotation-waits-for-ever`, `drained-node-loses-seat-to-new-key`, `rotation-ends-reinstalled-node` |
+| [A hub carries all of its visitor's namespaces](hub-sees-other-namespaces.md) |  |
+| [A worker whose batch hangs keeps its shares](hung-batch-keeps-its-shares.md) | `hung-batch-keeps-its-shares` |
+| [Anybody can send a lost write again in the new era](lost-write-lands-in-new-era.md) |  |
+| [An inviter that regains its rank makes its unused invitations good again](regained-rank-revives-invitations.md) |  |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
+| [A thief's backdated tickets count until the old key's are all withdrawn](replaced-key-backdates-tickets.md) |  |
 | [A new process cannot confirm a gathered write that it cannot read](restarted-shipper-cannot-retry-gathered-line.md) | `restarted-shipper-cannot-retry-gathered-line` |
+| [`usage` leaves out a retired node's counts in silence](retirement-drops-usage.md) | `retirement-drops-usage`, `retired-nodes-counts-are-lost` |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
-| [A catalog's ban that was sent as signed bytes reached no lot](signed-ban-reaches-no-lot.md) |  |
+| [A catalog's ban that was sent as signed bytes reached no lot](signed-ban-reaches-no-lot.md) | `signed-ban-reaches-no-lot` |
 | [Slow readers of large entries hold up others at their address](slow-crowd-holds-its-addresses-room.md) |  |
 | [On a starved host, readers hold up writes on a thin link](starved-node-takes-a-queue-for-none.md) | `readers-hold-up-writes` |
 | [A stranger's calls slow `recover plan`](stranger-slows-a-plan.md) |  |
-| [A survivor's tail ends at 4 MiB, and the roster has none](tail-is-cut-short.md) |  |
-| [On a thin link, a worker loses its lease behind its own pages](thin-link-costs-worker-its-lease.md) | `thin-link-costs-worker-its-lease` |
+| [A stranger's listing makes every ban exit 5](strangers-listing-fails-every-ban.md) |  |
+| [A network of three nodes cannot replace a key](three-nodes-cannot-replace-a-key.md) | `three-nodes-cannot-replace-a-key` |
 | [A wave of writes to quiet namespaces takes a busy one's share](wave-takes-the-auctions-share.md) |  |
 | [Workers and archivers stop unattended](workers-stop-unattended.md) | `worker-sticks-to-standby`, `one-order-ends-every-postgres-worker`, `duplicate-order-ends-postgres-workers`, `statement-timeout-never-books-backlog`, `abandoned-delete-keeps-shares-for-ever`, `failed-workers-use-up-proxy`, `rejected-notice-spins-worker`, `dead-letter-outage-stops-all-lots`, `two-groups-trade-letters-for-ever`, `long-outage-ends-patient-archiver`, `archive-follow-ends-at-outage`, `long-retry-after-is-cut-short`, `python-drop-by-name-drops-nothing`, `drop-loses-to-earlier-add` |
 
@@ -38,9 +41,11 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
+| [The very first `archive --keep` trimmed behind a bare mount point](first-run-trims-behind-bare-mount-point.md) | `archive-begins-under-missing-volume`, `archive-begins-beside-stray-file` |
 | [After a cut of 10 s, nothing moved for 6 s more](healed-site-returns-slowly.md) | `healed-site-returns-slowly` |
 | [Where log time is hours ahead, a trimmed log answers a client's first write `forgotten`](log-time-ahead-forgets-new-writes.md) |  |
 | [A lone write costs so much that quiet namespaces stall the auction](lone-write-costs-too-much.md) | `lone-write-costs-too-much` |
+| [A full member that the others needed never caught up](needed-member-has-no-room.md) |  |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 | [An overload starved the bidders of the busiest gateways](overload-starves-some-bidders.md) | `overload-starves-some-bidders` |
 
@@ -51,7 +56,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | Bug | Scripts |
 |---|---|
 | [Members that all boot with fast clocks take log time ahead](all-clocks-fast-at-boot.md) |  |
-| [`app revoke` goes on exiting 5 once another home's listing has been trimmed](ban-fails-after-relisting.md) |  |
 | [False vouches for old copies of moved folders revive a committee that has moved](false-vouches-revive-moved-committee.md) |  |
 | [A former steward can mislead a client that missed the change](former-steward-misleads-new-client.md) | `former-steward-misleads-new-client` |
 | [A lot that is made before a recovered group's first seek fails the group](new-lot-fails-recovered-group.md) | `new-lot-fails-recovered-group` |
@@ -76,6 +80,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | Bug | Scripts |
 |---|---|
 | [A plan that was never applied had a later one replace a whole committee](abandoned-plan-replaces-whole-committee.md) | `abandoned-plan-replaces-whole-committee` |
+| [A member that missed a resumption barred every later recovery key](absent-member-bars-later-recovery-key.md) | `absent-member-bars-later-recovery-key` |
 | [With one member down, writes filled another's disk until it exited](absent-member-counts-as-room.md) | `absent-member-counts-as-room`, `slow-member-fills-neighbours-disk` |
 | [A member that missed a move kept the payloads for ever](absent-member-keeps-data.md) | `absent-member-keeps-data` |
 | [`Accept` and the WebSocket request were read more loosely than their standards say](accept-and-upgrade-unchecked.md) | `accept-and-upgrade-unchecked` |
@@ -95,12 +100,15 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [An `app grant` revoked a key that had been granted anew](app-grant-revokes-regranted-key.md) | `app-grant-revokes-regranted-key` |
 | [`app grant` said "saved" of a grant that had fallen](app-grant-says-saved-after-fall.md) | `app-grant-says-saved-after-fall` |
 | [After any recovery, an app's reader takes the entries of another job's namespace](app-reader-takes-plain-readers-place.md) | `app-reader-takes-plain-readers-place` |
+| [`ns resume --app` left frozen the lots whose listings were withheld](app-resume-misses-withheld-listings.md) | `app-resume-misses-withheld-listings` |
 | [A proxy's caller could keep an app's ban out of a lot for ever](app-rights-went-by-write-ids.md) | `proxy-writer-blocks-app-ban` |
+| [A change that was found in a recovered policy was reported without its era](app-withdrawal-prints-no-era.md) | `app-withdrawal-prints-no-era` |
 | [A recovery erases sound writes that a damaged survivor's backup and archive leave out](apply-erases-what-backup-skipped.md) | `apply-erases-what-backup-skipped` |
 | [`recover apply` replaces a committee that has come back](apply-replaces-returned-committee.md) | `apply-replaces-returned-committee` |
 | [`apply` assumed what it could have asked](apply-says-begun-without-majority.md) | `apply-says-begun-without-majority`, `repeated-apply-needs-room-twice` |
 | [An app's mark makes a plain reader of its catalog skip every listing](apps-mark-hides-listings-from-plain-reader.md) | `apps-mark-hides-listings-from-plain-reader` |
 | [A read of an archive saved its first place without its era](archive-cursor-forgets-its-era.md) | `archive-cursor-forgets-its-era` |
+| [An outage ended a patient archiver, and any reader of an archive](archive-follows-end-at-outages.md) | `long-outage-ends-patient-archiver`, `archive-follow-ends-at-outage` |
 | [An archiver gives up on a slow bucket, and never on expired credentials](archive-gives-up-before-timeout.md) | `archive-gives-up-before-timeout`, `archive-stumbles-on-s3` |
 | [A node's archive keeps the payloads of a deleted namespace](archive-keeps-deleted-payload.md) | `archive-keeps-deleted-payload` |
 | [A namespace that was recovered from an archive had no limit](archive-lacks-tickets.md) | `archive-lacks-tickets` |
@@ -127,9 +135,11 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Several bad bytes in one block of the index can leave a node with no backup](bad-sector-in-index-bars-backup.md) |  |
 | [A bad byte in the roster's tail brings a removed steward back](bad-tail-hides-change-of-stewards.md) | `bad-tail-hides-change-of-stewards` |
 | [A bad byte in a journal's tail hides a later revocation, and how much is lost](bad-tail-hides-revocation.md) | `bad-tail-hides-revocation` |
+| [`app revoke` went on exiting 5 once another home's listing had been trimmed](ban-fails-after-relisting.md) |  |
 | [A moderator's ban fails for ever if it also names an admin who is banned already](banned-admin-blocks-ban-list.md) | `banned-admin-blocks-ban-list` |
 | [An app's owner cannot ban the app's admin from a seller's lot](banned-admin-keeps-sellers-lots.md) | `banned-admin-keeps-sellers-lots` |
 | [A ban of the admin who listed a lot makes readers drop it in silence](banned-lister-drops-lot-in-silence.md) | `banned-lister-drops-lot-in-silence` |
+| [A bare majority with one damaged member called a namespace absent](bare-majority-calls-namespace-absent.md) |  |
 | [A parent was copied onto a lost child's entries when its offer was too long to list the children](bare-offer-spares-a-lost-child.md) |  |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
 | [A leader rejects its own batch](batch-behind-unseen-entry.md) |  |
@@ -175,6 +185,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`app revoke` exited 0 though a trim hid lots from it](command-line-ban-misses-trimmed-listing.md) |  |
 | [Named writes with `expect_seq` hold up every caller of a proxy](conditional-writes-hold-up-proxy.md) | `conditional-writes-hold-up-proxy` |
 | [`pipe` never books a backlog in a slow table if it cannot have a second connection](connection-limit-stops-slow-table.md) | `connection-limit-stops-slow-table` |
+| [In a stall the console blamed sound members, and nothing named a cut](console-blames-sound-members.md) |  |
 | [After a retention, `first_seq` was wrong and the console's page was blank](console-blank-after-retention.md) | `console-blank-after-retention` |
 | [The console and `status` said things that the log did not](console-disagrees-with-the-log.md) |  |
 | [The console said untrue things in a stall, under a retention and after a change](console-misleads-in-a-stall.md) |  |
@@ -212,6 +223,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [One restart of PostgreSQL ends every following worker](database-restart-ends-all-workers.md) | `database-restart-ends-all-workers` |
 | [A database that is restored under a running `pipe` lacks entries for good](database-rollback-leaves-gap.md) | `database-rollback-leaves-gap` |
 | [A committee without a majority throttles the readers of others](dead-committee-throttles-readers.md) | `dead-committee-throttles-readers` |
+| [No worker could start while the dead-letter namespace was down](dead-letter-outage-stops-all-lots.md) | `dead-letter-outage-stops-all-lots` |
 | [Writes to a dead committee used up a client that a sound lot shared](dead-lot-fills-shared-client.md) | `dead-lot-fills-shared-client`, `dead-lots-fill-every-client` |
 | [Reads of a dead committee used up their connection's room](dead-lots-readers-fill-client.md) | `dead-lots-readers-fill-client` |
 | [A dead member stayed while the lead kept moving](dead-member-stays.md) | `dead-member-stays` |
@@ -227,14 +239,17 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`node doctor` blamed a right clock in a tie](doctor-blames-right-clock.md) | `doctor-blames-right-clock`, `doctor-blames-both-right-clocks` |
 | [`node doctor` passes a node whose peer address leads to another port or node](doctor-passes-wrong-peer-address.md) | `doctor-passes-wrong-peer-address` |
 | [A node with a new key stopped at a faulty leader's last batch](dormant-seat-rejects-for-ever.md) |  |
+| [Lots that were down held up a ban in all the others](down-lots-delay-ban.md) | `down-lots-delay-ban` |
 | [A group's lag stays above 0 for a lot that aged out before the group began](drained-group-lags-for-ever.md) | `drained-group-lags-for-ever` |
 | [A drained member took the lead back after each handover](drained-member-retakes-the-lead.md) |  |
 | [One clock that had drifted slow let a bid land after the close](drifting-clock-late-bid.md) | `drifting-clock-late-bid` |
+| [A reader's `drop` did nothing, or was undone](drop-does-nothing.md) | `python-drop-by-name-drops-nothing`, `drop-loses-to-earlier-add` |
 | [A flood of long messages takes a node past its memory](dropped-clients-overdraw-budget.md) |  |
 | [Dropped payloads stayed on the disks](dropped-payloads-stay.md) | `dropped-payloads-stay` |
 | [A plan that a later one had dropped could still begin its era](dropped-plan-begins-its-era.md) |  |
 | [A plan that was only signed freezes a whole committee, once its new members lose their disks](dropped-plan-freezes-whole-committee.md) | `dropped-plan-loses-saved-writes` |
 | [Each new term lets more data onto a full member](each-term-spends-full-members-share.md) | `each-term-spends-full-members-share` |
+| [An earlier backup passed for a survivor's own, and its last write was dropped](earlier-backup-hides-survivors-tail.md) |  |
 | [A backup from before a recovery fills no gap, so one old bad byte costs the whole later era](earlier-era-fills-no-gap.md) | `earlier-era-fills-no-gap` |
 | [A grant that was called first undid a later withdrawal](earlier-grant-undoes-withdrawal.md) | `earlier-grant-undoes-withdrawal` |
 | [A repeated `ns rotate --app` succeeds on the word of an earlier rotation](earlier-rotation-hides-missed-lot.md) | `earlier-rotation-hides-missed-lot` |
@@ -244,8 +259,10 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`pipe` with an empty command moves the cursor past every entry](empty-exec-skips-entries.md) | `empty-exec-skips-entries` |
 | [One member's backup revived a move that a restore had undone](empty-votes-revive-a-lost-move.md) |  |
 | [TypeScript's connect failed at once with a very long time-out](endless-timeout-fails-at-once.md) | `endless-timeout-fails-at-once` |
+| [An entry that killed its worker was never counted](entry-kills-every-worker.md) | `entry-kills-every-worker` |
 | [TypeScript stored a write that names a number only after its node had named the era](era-question-delays-outbox.md) | `era-question-delays-outbox` |
 | [Idle streams of many namespaces were charged nothing](event-streams-pass-budget.md) | `event-streams-pass-budget` |
+| [The example's page said untrue things in a stall](example-page-misleads-in-a-stall.md) |  |
 | [The example placed a bid that it had said would lapse](example-places-lapsed-bid.md) |  |
 | [A follow got private entries after its token had expired](expired-follow-gets-entries.md) | `expired-follow-gets-entries` |
 | [`export` gave up while a large lot was trimmed steadily](export-fails-under-steady-trims.md) | `export-fails-under-steady-trims` |
@@ -282,6 +299,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A new client's first pages buried the charter that they needed](first-pages-bury-their-charter.md) | `first-pages-bury-their-charter`, `python-pages-bury-their-charter` |
 | [As a container's first process, commands crashed on SIGTERM or ignored it](first-process-crashes-on-stop.md) | `first-process-crashes-on-stop` |
 | [A former member erased the last copy as soon as it started](first-step-erases-last-copy.md) | `first-step-erases-last-copy` |
+| [For 12 s after a link was made, entries were stamped as early as its dial was long](first-word-of-time-waits-for-dial.md) |  |
 | [Payloads were stored at sites that the namespace had not named](first-write-leaves-chosen-sites.md) | `first-write-leaves-chosen-sites`, `recovery-leaves-chosen-sites` |
 | [A gateway that sends 48 kB a second can keep a TypeScript client whose write it swallows](flooding-gateway-keeps-typescript.md) | `flooding-gateway-keeps-typescript` |
 | [A follower waits at a floor that a recovery has lost](floor-of-a-lost-era-strands-follower.md) |  |
@@ -345,6 +363,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A member that had just been held at `version = 1` was given an entry that it rejects](held-version-is-missed.md) | `repair-loses-the-pin` |
 | [A name of 64 hexadecimal digits wrote into another namespace](hex-name-writes-elsewhere.md) | `hex-name-writes-elsewhere` |
 | [An honest member sent a page with more entries than a reader takes](honest-member-sends-page-nobody-can-open.md) | `honest-member-sends-page-nobody-can-open` |
+| [A new token of a whole hour was refused at first](hour-token-is-refused-at-first.md) | `hour-token-is-refused-at-first` |
 | [A read through the proxy in HTTP/1.0 looked whole when it was cut short](http-1-0-read-looks-whole.md) |  |
 | [HTTP's `diverged` lacked the lineage](http-diverged-lacks-lineage.md) |  |
 | [An HTTP reader that waited for a later entry got `broken_promise` when it passed `era`](http-era-breaks-waiting.md) | `http-era-breaks-waiting` |
@@ -365,6 +384,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [No ban reached a seller's lot if the catalog needed several signatures](joint-catalog-bans-miss-sellers.md) |  |
 | [A ban that joint owners signed reached no lot](joint-owners-catalog-gets-no-mark.md) | `joint-owners-catalog-gets-no-mark` |
 | [A rotation to joint owners leaves the former key overseeing every seller's lot](joint-owners-leave-former-overseer.md) | `joint-owners-leave-former-overseer` |
+| [A journal that was overwritten in place passed for one after a power cut](journal-is-restored-in-place.md) | `journal-is-restored-in-place` |
 | [The simulated stewards took a move for over before its end was certified](judge-ends-move-too-early.md) |  |
 | [The simulator's judge excused false accusations and false losses after a decree](judge-excused-false-liars.md) |  |
 | [The judge of restores refused the floor of a lost retention](judge-misses-floor-of-lost-retention.md) |  |
@@ -383,7 +403,9 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [The lag is 0 for a group that a recovery has stopped](lag-hides-lost-place.md) | `lag-hides-lost-place` |
 | [A member that keeps catching up never gets the certified head of a quiet namespace](lagging-member-never-gets-head.md) |  |
 | [A lagging member shunned every leader of a log whose time had run ahead](lagging-member-shuns-fast-log.md) |  |
+| [A TypeScript worker of a large app lost its lease for ever](large-app-costs-typescript-worker-its-lease.md) | `large-app-costs-typescript-worker-its-lease` |
 | [One large grant made `--max-size` drop every bid](large-grant-drops-all-bids.md) | `large-grant-drops-all-bids` |
+| [Large policies were fetched as many at a time as small ones](large-policies-are-fetched-by-count.md) | `many-bidders-stop-typescript-closes`, `one-ban-holds-every-lots-bidders` |
 | [One large write set off a storm of elections](large-write-deposes.md) | `large-write-deposes` |
 | [TypeScript left a healthy node just after a large write had crossed a slow link](large-write-leaves-its-node.md) |  |
 | [An app's cursor file with no last line end gives a whole lot again](last-place-needs-its-line-end.md) | `last-place-needs-its-line-end` |
@@ -391,6 +413,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A first `--extend` ignored the data before it](late-extend-ignores-last-bid.md) | `late-extend-ignores-last-bid` |
 | [A follow that began after a trim got the trimmed payloads](late-follow-gets-trimmed-entries.md) | `late-follow-gets-trimmed-entries` |
 | [A child kept lost entries when it got its leader late](late-leader-leaves-lost-entries.md) |  |
+| [A late resumption dropped the withheld writes of a trimmed log](late-resume-drops-withheld-writes.md) | `late-resume-drops-withheld-writes` |
 | [A late retry of a rotation hands a seller's lot to a key that has been replaced](late-retry-hands-lot-to-former-owner.md) | `late-retry-hands-lot-to-former-owner` |
 | [A commit that arrives late moves a group's place back](late-save-rewinds-group.md) | `late-save-rewinds-group` |
 | [A first extension that came late dated the close before the last bid](late-setting-dates-close-before-last-bid.md) | `late-setting-dates-close-before-last-bid` |
@@ -403,6 +426,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`--leave-behind` counts on a node that may stop](leave-behind-ignores-ok-to-stop.md) | `leave-behind-ignores-ok-to-stop` |
 | [A former member still erases the last copy at its start, if it has left the parent committee too](leaving-parent-erases-last-copy.md) | `leaving-parent-erases-last-copy` |
 | [Folders that were left on old hosts formed a second committee](left-behind-folders-fork.md) | `left-behind-folders-fork`, `unheard-old-folders-fork` |
+| [A node that a raise had left behind stopped `recover apply` halfway](left-behind-node-stops-apply.md) |  |
 | [An entry could be both handled and a dead letter](lettered-entry-is-also-handled.md) | `lettered-entry-is-also-handled` |
 | [A guest's second line could be told `not_writer`](lines-lose-their-invitation.md) |  |
 | [A reader of a list stopped for ever beside idle readers](list-reader-hangs-beside-idle-readers.md) | `list-reader-hangs-beside-idle-readers` |
@@ -414,7 +438,10 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A stalled reader of the log froze the node](log-reader-stalls.md) | `log-reader-stalls` |
 | [A lone worker never delivered part of a large app](lone-worker-starves-large-app.md) | `lone-worker-starves-large-app` |
 | [After a short outage a worker sleeps for a third of its lease](long-lease-sleeps-after-outage.md) | `long-lease-sleeps-after-outage` |
+| [A client called an honest node a liar for a long policy](long-policy-fills-clients.md) |  |
+| [A long history of policy stopped other work](long-policy-stops-other-work.md) | `readers-of-ageing-lot-stop-cleaning`, `restart-after-moves-stops-cleaning`, `trims-make-waking-unbounded`, `trimmed-queue-bars-backup`, `ten-million-trims` |
 | [Each read of a namespace with a long policy stalled its committee](long-policy-wakes.md) | `long-policy-wakes` |
+| [A webhook was called again sooner than it had asked](long-retry-after-is-cut-short.md) | `long-retry-after-is-cut-short` |
 | [A change of several entries had no true outcome or ID](long-revocation-half-done.md) | `long-revocation-half-done`, `fate-of-half-a-change`, `long-grant-ids-differ`, `old-set-repeat-lands-again` |
 | [One backup with the longest log stopped a committee until it was confirmed](longest-copy-waits-for-confirming.md) |  |
 | [Entries of a history that a restore had lost replaced saved writes](lost-backup-replaces-saved-writes.md) | `lost-backup-replaces-saved-writes`, `newcomers-keep-lost-history`, `staggered-backups-never-restore`, `discard-erases-children`, `lost-backup-brings-lost-child`, `discard-waits-for-dead-parent`, `warming-blocks-discard` |
@@ -424,6 +451,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Handovers of a lost history erased a restored committee](lost-charter-erases-restored-committee.md) | `lost-charter-erases-restored-committee`, `gateway-keeps-lost-child` |
 | [A restart let a lost child's move in](lost-child-moves-in-after-a-restart.md) |  |
 | [A lost child's entries spread through its parent, and replaced saved writes](lost-child-spreads-by-witness.md) | `lost-backup-brings-lost-child` |
+| [A lost later closing time could not always be saved again](lost-closing-time-is-not-saved-again.md) |  |
 | [The grants that a lost revocation felled stand after `ns resume`](lost-fall-is-not-repeated.md) | `lost-fall-is-not-repeated` |
 | [After a recovery that loses the first change of stewards, clients refuse every node](lost-first-rotation-shuts-out-clients.md) | `lost-first-rotation-shuts-out-clients` |
 | [Confirmed backups of an undone history went on beside the present one](lost-history-goes-on-beside-the-present.md) | `crash-backup-passes-over-objection`, `lost-backup-brings-lost-child` |
@@ -436,6 +464,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [The roster's cold start waits for nodes that a decree has named lost](lost-nodes-stall-cold-start.md) | `lost-nodes-stall-cold-start` |
 | [A recovery does not repeat the removal of a co-owner](lost-removal-keeps-co-owner.md) | `lost-removal-keeps-co-owner` |
 | [`resume` drops a lost rotation back to an earlier owner, and the revocation behind it](lost-return-to-first-owner.md) | `lost-return-to-first-owner` |
+| [An inviter's lost revocation in a catalog was repeated as a ban from the whole app](lost-revocation-bans-from-app.md) |  |
 | [A new node could not join a roster that was restored while it waited](lost-roster-bars-a-new-node.md) |  |
 | [A node that knows of a lost change of stewards refuses the decree](lost-rotation-bars-returning-node.md) | `lost-rotation-bars-returning-node` |
 | [A client that knew a lost change of stewards never learned of the next one](lost-rotation-hides-later-stewards.md) |  |
@@ -451,6 +480,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A lot's own withdrawals starved the app's](lots-withdrawals-starve-app-withdraw.md) | `lots-withdrawals-starve-app-withdraw` |
 | [A node could have searched for a key that got another gateway's answers](manifest-names-too-short.md) |  |
 | [One connection's follows froze a node](many-follows-freeze-node.md) | `many-follows-freeze-node` |
+| [Sound nodes closed a TypeScript reader of many follows again and again](many-follows-keep-typescript-reconnecting.md) | `many-follows-keep-typescript-reconnecting` |
 | [A client with very many follows never resumed](many-follows-never-resume.md) | `many-follows-never-resume`, `dead-committee-holds-up-list` |
 | [Thousands of lost committees did not fit in one decree](many-lost-committees-bar-recovery.md) | `many-lost-committees-bar-recovery` |
 | [A reader of many namespaces passed the memory budget](many-lots-pass-budget.md) | `many-lots-pass-budget` |
@@ -505,8 +535,9 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A proposal with a later number put back a lifted age](numbered-proposal-restores-retention.md) | `numbered-proposal-restores-retention` |
 | [Every numeric ID was the same ID in TypeScript](numeric-ids-collide.md) | `numeric-ids-collide` |
 | [`ok-to-stop` counts on a restarted node that does not sign yet](ok-to-stop-counts-starting-node.md) | `ok-to-stop-counts-starting-node` |
-| [Two operators were still both told that they may stop](ok-to-stop-ignores-newcomer.md) | `ok-to-stop-ignores-newcomer`, `ok-to-stop-unreached-node`, `ok-to-stop-forgets-notice` |
+| [Two operators were still both told that they may stop](ok-to-stop-ignores-newcomer.md) | `ok-to-stop-ignores-newcomer`, `ok-to-stop-unreached-node`, `ok-to-stop-forgets-notice`, `later-move-undoes-ok-to-stop` |
 | [`ok-to-stop` approved an outage in four ways](ok-to-stop-namesake.md) | `ok-to-stop-namesake`, `ok-to-stop-many-seats`, `ok-to-stop-only-bridge`, `ok-to-stop-mixed-releases`, `ok-to-stop-silent-leader` |
+| [Replacing a node's key could stop a committee, or never end](old-and-new-keys-count-as-two.md) | `power-cut-in-rotate-key-stops-network`, `two-rotations-leave-no-spare`, `repeated-rotation-waits-for-ever`, `drained-node-loses-seat-to-new-key`, `rotation-ends-reinstalled-node`, `cut-rotation-stops-every-repair`, `cut-rotation-bars-backup`, `self-finished-rotation-swallows-the-next` |
 | [A backup from before 0.4.0 that was written back in place passed for the original](old-backup-in-place-forks.md) | `old-backup-in-place-forks`, `old-backup-without-token-forks` |
 | [An old bad block costs a killed node's backup its last writes in every namespace](old-bad-block-drops-journal-tail.md) | `old-bad-block-drops-journal-tail` |
 | [What a leader had said before a restore let in a charter that the restore had undone](old-claim-lets-lost-charter-in.md) |  |
@@ -523,6 +554,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [One character that the database cannot hold stops the booking of every lot](one-character-stops-postgres-sink.md) | `one-character-stops-postgres-sink` |
 | [One gateway could end a client's follows as `diverged`](one-gateway-says-diverged.md) | `one-gateway-says-diverged` |
 | [One anonymous GET aborted any node](one-get-aborts-node.md) | `one-get-aborts-node` |
+| [One bidder's payload ended every PostgreSQL worker](one-order-ends-every-postgres-worker.md) | `one-order-ends-every-postgres-worker`, `duplicate-order-ends-postgres-workers` |
 | [A trim of a few entries costs a recovery all that a survivor has copied](one-trim-costs-survivors-copy.md) | `one-trim-costs-survivors-copy` |
 | [A client that could reach only one URL was never told that a restore had shortened its log](one-url-never-hears-of-restore.md) | `one-url-never-hears-of-restore` |
 | [A program that deletes a namespace which it follows drops a new era's writes](open-follow-renews-old-deletion.md) | `open-follow-renews-old-deletion` |
@@ -538,6 +570,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Other content under a gathered write's ID was told `saved`](other-payload-under-gathered-id-is-saved.md) | `other-payload-under-gathered-id-is-saved` |
 | [Nodes were slow to read a recovered roster after a long outage](outage-delays-recovered-roster.md) |  |
 | [After a short outage at the closing time, a watch went on showing the lot as open](outage-delays-the-watch.md) | `outage-delays-the-watch` |
+| [A short outage made most of an ordered writer's resent writes expire](outage-scrambles-recovered-outbox.md) | `outage-scrambles-recovered-outbox` |
 | [An app's ban left the outbox before its sweep](outbox-drops-app-ban-before-its-sweep.md) | `outbox-drops-app-ban-before-its-sweep` |
 | [TypeScript's outbox keeps a worker's records for the next run](outbox-revives-dead-worker.md) |  |
 | [A catalog's ban that the outbox sent reached no lot](outbox-revocation-sweeps-nothing.md) | `outbox-revocation-sweeps-nothing` |
@@ -567,6 +600,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A `pipe` job that trims fails at every run after a recovery that lost nothing](pipe-that-trims-sticks-after-recovery.md) | `pipe-that-trims-sticks-after-recovery` |
 | [A role that fell in the catalog stayed in the app's lots](plain-fall-spares-thiefs-app-role.md) | `plain-fall-spares-thiefs-app-role` |
 | [A long move set off the alert for gated replicas](plain-move-pages-gated.md) | `plain-move-pages-gated` |
+| [A plan found no node, since all that were left had new keys](plan-finds-no-node-under-new-key.md) |  |
 | [A recovery ignored silent nodes that only the steward knew](plan-ignores-silent-later-nodes.md) | `plan-ignores-silent-later-nodes` |
 | [A plan replaces a committee whose newcomers are only down, and names neither](plan-ignores-silent-newcomers.md) | `plan-ignores-silent-newcomers` |
 | [A plan finds nothing to recover, though a kept committee has lost all its members](plan-misses-moved-committees-loss.md) |  |
@@ -575,6 +609,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A recovery gave private payloads to a removed operator](plan-seats-removed-operator.md) | `plan-seats-removed-operator` |
 | [A recovery passed over a silent retired member that held the only copy](plan-skips-retired-members.md) | `plan-skips-retired-members` |
 | [A former owner's false copy defeated later withdrawals](planted-copy-defeats-app-withdraw.md) | `planted-copy-defeats-app-withdraw` |
+| [A gathered write was saved again under `?id=`](plus-in-query-saves-twice.md) |  |
 | [An idle node turns away callers who ask for a small policy](policy-calls-wait-in-one-line.md) | `policy-calls-wait-in-one-line` |
 | [A tag that was used again made an honest node a liar](policy-page-comes-twice.md) | `policy-page-comes-twice`, `policy-fetch-one-timeout` |
 | [A TypeScript client that polled one lot waited for ever for another](polling-keeps-cut-off-node.md) | `polling-keeps-cut-off-node` |
@@ -592,10 +627,12 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [The proxy gave IDs that are not UTF-8 one meaning](proxy-ids-collide.md) | `proxy-ids-collide` |
 | [The proxy ignored `Idempotency-Key` on batches and changes](proxy-ignores-idempotency-key.md) | `proxy-ignores-idempotency-key` |
 | [The proxy collects bodies outside its budget](proxy-keeps-chunks-of-bodies.md) |  |
+| [The proxy kept the shares and places of dead workers](proxy-keeps-dead-workers.md) | `abandoned-delete-keeps-shares-for-ever`, `failed-workers-use-up-proxy` |
 | [Many reads of large entries through one client overflowed its node](proxy-reads-overflow-node.md) | `proxy-reads-overflow-node` |
 | [A short read through the proxy waited 40 ms on a kept connection](proxy-small-read-waits.md) | `proxy-small-read-waits` |
 | [A proxy's stream that cannot start answers 200, and never says why](proxy-stream-hides-why.md) | `proxy-stream-hides-why` |
 | [The proxy silently chose between two IDs for one write](proxy-takes-one-of-two-ids.md) |  |
+| [A proxy's worker of a large app could not give its places](proxy-worker-cannot-give-its-places.md) | `proxy-worker-cannot-give-its-places` |
 | [In Python, a read of an app from "last" now begins with an empty batch](python-app-from-last-gets-empty-batch.md) | `python-app-from-last-gets-empty-batch` |
 | [Closing a Python reader while it raised froze the interpreter](python-close-deadlock.md) | `python-close-deadlock` |
 | [Closing a Python client makes follows of apps and groups raise](python-close-fails-app-follow.md) | `python-close-fails-app-follow` |
@@ -641,13 +678,16 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [After a recovery a group gives new entries under numbers that it has already given](recovery-rewinds-group-silently.md) | `recovery-rewinds-group-silently` |
 | [A refused `app grant` reached later lots](refused-app-grant-reaches-later-lots.md) | `refused-app-grant-reaches-later-lots` |
 | [A plan that `apply` turned down has a later one replace a whole committee](refused-apply-replaces-whole-committee.md) | `refused-apply-replaces-whole-committee` |
+| [A node that one peer refused read the roster without end](refused-node-keeps-reading-roster.md) |  |
 | [A rotation that was refused ended the app's recovery keys](refused-rotation-ends-recovery-keys.md) | `refused-rotation-ends-recovery-keys` |
 | [A refused `ns set` made a private lot public](refused-set-makes-public.md) | `refused-set-makes-public` |
+| [A rejected notice of a dead letter was given again at once, for ever](rejected-notice-spins-worker.md) | `rejected-notice-spins-worker` |
 | [A member that rejected a batch elected its two holders in turn](rejecting-member-elects-in-turn.md) |  |
 | [A relay could read a private namespace with a reader's token](relay-reuses-readers-token.md) | `relay-reuses-readers-token` |
 | [Honest relays were taken for forgers after a move](relays-shunned-after-a-move.md) |  |
 | [A lot that was listed again missed a ban's fall](relisted-lot-keeps-fallen-grants.md) | `relisted-lot-keeps-fallen-grants` |
 | [A removed operator goes on writing through its former key's grants](removal-spares-former-keys-grants.md) | `removal-spares-former-keys-grants` |
+| [A repair waited for consent, and nothing said so](repair-awaits-consent-in-silence.md) | `repair-awaits-consent-in-silence` |
 | [A repair was begun and called off for ever](repair-is-called-off-for-ever.md) |  |
 | [After a change of members, an empty backup still replaces the last good one](repair-lets-empty-backup-replace.md) | `repair-lets-empty-backup-replace` |
 | [A node that led many committees never repaired some](repair-skips-committees.md) | `repair-skips-committees` |
@@ -711,7 +751,6 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Nobody calls a lost node once it is retired](retired-lost-nodes-are-never-called.md) | `retired-lost-nodes-are-never-called` |
 | [A retired node keeps forgetting that it is retired, and holds its clients](retired-node-forgets-it-is-retired.md) | `retired-node-forgets-it-is-retired`, `retired-node-leaves-stream-silent` |
 | [Retired nodes that run again hold up clients, and mislead `status`](retired-node-holds-clients.md) | `retired-node-holds-clients` |
-| [`usage` leaves out a retired node's counts in silence](retirement-drops-usage.md) | `retirement-drops-usage` |
 | [Retiring a node by its former key retires nothing](retiring-former-key-retires-nothing.md) | `retiring-former-key-retires-nothing` |
 | [A saved line was refused when it was retried twice](retried-order-is-refused-yet-saved.md) | `retried-order-is-refused-yet-saved` |
 | [An interrupted `ns resume` is a conflict when it is repeated under its ID](retried-resume-is-a-conflict.md) | `retried-resume-is-a-conflict` |
@@ -761,9 +800,11 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A seek to a whole cursor is ignored by a group's first run into PostgreSQL](seek-before-first-booking-is-ignored.md) | `seek-before-first-booking-is-ignored` |
 | [`--seek NAMESPACE:NUMBER` does not work in a namespace that was ever recovered](seek-fails-after-any-recovery.md) | `seek-fails-after-any-recovery` |
 | [A seek gave a worker part of an atomic batch](seek-gives-part-of-a-batch.md) | `seek-gives-part-of-a-batch` |
+| [A seek made a mistyped group, and moved nothing](seek-makes-mistyped-group.md) |  |
 | [A `--seek` past the log's end makes workers exit as if a proof had failed](seek-past-the-end-ends-workers.md) | `seek-past-the-end-ends-workers` |
 | [A seller could not list a lot in a catalog that another app lists](seller-cannot-list-in-nested-catalog.md) |  |
 | [A lot that takes an app's guests keeps them when a seller makes it a catalog](sellers-catalog-takes-app-invitation.md) |  |
+| [The first rule for sinks' failures made dead letters of good orders](set-up-makes-dead-letters.md) | `broken-trigger-makes-dead-letters`, `locked-table-makes-dead-letter`, `one-bad-backend-makes-dead-letters`, `slow-sink-makes-proxy-dead-letter`, `statement-timeout-ends-follower`, `second-fault-makes-dead-letters`, `widened-partitions-make-dead-letters`, `missing-partition-makes-dead-letters`, `one-backend-of-four-makes-dead-letters`, `empty-probe-stops-all-lots` |
 | [TypeScript's `reader.save()` fails when processes share a folder](shared-folder-fails-a-save.md) | `shared-folder-fails-a-save` |
 | [A lot that two apps list stops the second app's PostgreSQL sink](shared-lot-stops-postgres-sink.md) | `shared-lot-stops-postgres-sink` |
 | [HTTP readers of short entries took far more than they were charged](short-batched-entries-pass-budget.md) | `short-batched-entries-pass-budget` |
@@ -817,6 +858,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A node that starts signs before its `join` nodes have answered](start-signs-before-join-answers.md) | `start-signs-before-join-answers` |
 | [A time beat a saved cursor, and entries were skipped](start-time-makes-cursor-skip.md) | `start-time-makes-cursor-skip` |
 | [TypeScript noted a start at the floor, which then moved](starting-reader-misses-catalogs-trim.md) | `starting-reader-misses-catalogs-trim`, `joining-worker-misses-groups-trim`, `app-ban-misses-racing-trim` |
+| [A statement's time-out had the same large batch repeated for ever](statement-timeout-never-books-backlog.md) | `statement-timeout-never-books-backlog` |
 | [`status` advises a vouch that nodes which have just arrived refuse](status-asks-arrivals-to-vouch.md) | `status-asks-arrivals-to-vouch` |
 | [`status` says that no committee lacks a member while all data is on one disk](status-calls-lone-member-whole.md) | `status-calls-lone-member-whole` |
 | [`status` denied the quorum of members that had moved](status-denies-recovered-quorum.md) | `status-denies-recovered-quorum` |
@@ -825,6 +867,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`status` missed a dead committee, and `drain --wait` took another node's word](status-misses-unmoved-committee.md) | `status-loses-committee-that-died-moving` |
 | [HTTP readers that never stalled were disconnected](steady-http-readers-dropped.md) | `steady-http-readers-dropped` |
 | [A distant member does not catch up while a namespace that has been busy is trimmed steadily](steady-trims-stall-catch-up.md) | `steady-trims-stall-catch-up` |
+| [A steward signed a plan that left out one which it had applied](steward-signs-plan-that-ignores-earlier-one.md) |  |
 | [A worker that gets SIGTERM can leave without committing its finished batch](stop-forgets-finished-batch.md) | `stop-forgets-finished-batch` |
 | [An idle following worker cannot be stopped while no node answers](stop-hangs-while-group-is-down.md) | `stop-hangs-while-group-is-down` |
 | [A stopped node's backup takes a damaged last flush for a torn one](stopped-backup-ignores-note.md) |  |
@@ -845,6 +888,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [`app sync` succeeds while a banned key bids, or a replaced recovery key can take a lot](sync-hides-what-it-cannot-give.md) | `sync-hides-what-it-cannot-give`, `sync-leaves-trimmed-lots-recovery-key` |
 | [PostgreSQL keeps the bids of a lot that a recovery lost whole, and nobody is told](table-keeps-lost-lot-unreported.md) | `table-keeps-lost-lot-unreported` |
 | [A survivor's last writes were left out behind a change of owners](tail-ends-at-change-of-owners.md) |  |
+| [A survivor's tail ended at 4 MiB, and the roster had none](tail-is-cut-short.md) | `revocations-outgrow-survivors-tail` |
 | [Readers of a busy namespace held up those of a quiet one](tail-reads-starve-old-reads.md) | `tail-reads-starve-old-reads` |
 | [A large posted write gave up after 5 s while memory was short](taken-post-gives-way.md) |  |
 | [A catalog's former owner oversees sellers' lots unless it hands them on](takeover-leaves-overseers.md) |  |
@@ -852,6 +896,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A takeover brought back settings that the owners had undone](takeover-revives-undone-settings.md) | `takeover-revives-undone-settings` |
 | [Two tests could get one port](tests-share-a-port.md) |  |
 | [One committee behind a thin link held up the proxy's reads of all others](thin-committee-holds-up-proxy.md) | `thin-committee-holds-up-proxy` |
+| [On a thin link, a worker lost its lease behind its own pages](thin-link-costs-worker-its-lease.md) | `thin-link-costs-worker-its-lease` |
 | [A member on a thin link never finished copying trimmed IDs](thin-link-restarts-trimmed-copies.md) | `thin-link-restarts-trimmed-copies` |
 | [On links of 4 Mbit/s that two members share, readers stop a writer again](thin-site-link-stops-writer-again.md) | `thin-site-link-stops-writer` |
 | [`--per-key 10k/day` limited bytes, and not writes](thousand-writes-become-bytes.md) | `thousand-writes-become-bytes` |
@@ -866,6 +911,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Traps failed after changes that had nothing to do with them](traps-change-with-unrelated-draws.md) |  |
 | [A trickle widened a TypeScript writer's window](trickle-widens-window.md) | `trickle-widens-window` |
 | [A bad byte before a trim costs a recovery all of a survivor's copy](trim-behind-gap-costs-whole-copy.md) | `trim-behind-gap-costs-whole-copy` |
+| [A trim of 50 MB freed nothing on a full disk](trim-frees-nothing-on-full-disk.md) | `trim-frees-nothing-on-full-disk` |
 | [A reader that held lost entries was told only "trimmed"](trim-hides-lost-entries.md) | `trim-hides-lost-entries` |
 | [A trim between a client's two reads made it call an open lot closed](trim-makes-open-lot-read-closed.md) | `trim-makes-open-lot-read-closed` |
 | [`export --backup` calls a sound backup false if a trim came just before it](trim-makes-sound-backup-false.md) | `trim-makes-sound-backup-false` |
@@ -876,6 +922,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A lone worker drops every batch that PostgreSQL turns down](turned-down-batches-count-as-done.md) | `turned-down-batches-count-as-done` |
 | [One of two archivers calls a part damaged](two-archivers-one-name.md) |  |
 | [Two decrees could share an era](two-decrees-share-an-era.md) |  |
+| [Two groups quoted each other's dead letters without end](two-groups-trade-letters-for-ever.md) | `two-groups-trade-letters-for-ever` |
 | [An operator seizes a committee in two moves, while fair repairs are refused](two-moves-take-every-seat.md) | `two-moves-take-every-seat`, `operator-takes-half-the-seats`, `two-spares-bar-repair`, `majority-operator-cannot-refill-seat`, `five-members-stay-three` |
 | [Two readers that saved under one name erased each other's places](two-readers-undo-saves.md) | `two-readers-undo-saves`, `killed-saver-stalls-restart` |
 | [A repair filled two small disks in turn for ever, though a node with room was at hand](two-small-disks-starve-repair.md) | `two-small-disks-starve-repair` |
@@ -910,6 +957,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A consumer of 0.5.0 passes over a trim in a lot that was added since its last run](upgrade-skips-trimmed-new-lot.md) | `upgrade-skips-trimmed-new-lot` |
 | [After the upgrade, a group of 0.5.0 fails on a lot that had aged out before it began](upgrade-stops-group-at-dormant-lot.md) | `upgrade-stops-group-at-dormant-lot` |
 | [What 0.5.0 counted for trimmed entries stays counted](upgraded-ticket-still-counts-trimmed.md) | `upgraded-ticket-still-counts-trimmed` |
+| [Nothing tried the fast verifier on the processor that ran it](verifier-is-not-tried.md) |  |
 | [A voter that had no witness kept its leader's loss for ever](voter-copies-a-loss.md) |  |
 | [A node took a vouch for data that it knew to be a copy](vouch-for-a-copy.md) |  |
 | [A true vouch turned the restart gate off for good](vouch-outlives-rejoin.md) | `vouch-outlives-rejoin` |
@@ -925,10 +973,14 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A withdrawal that is dated ahead bars every later ticket](withdrawal-bars-later-tickets.md) | `withdrawal-bars-later-tickets`, `upgraded-withdrawal-bars-later-tickets` |
 | [Many withdrawals put every node's roster far behind](withdrawals-slow-every-nodes-roster.md) | `withdrawals-slow-every-nodes-roster` |
 | [A recovered namespace's floor fell as it opened](withheld-floor-falls.md) |  |
+| [A payload that had been withheld outlasted its deletion](withheld-payload-outlasts-deletion.md) | `withheld-payload-outlasts-deletion` |
 | [A member rejected an honest batch after a catch-up](witness-makes-honest-batch-bad.md) | `witness-makes-honest-batch-bad`, `witness-stops-lagging-member` |
+| [A worker stayed with a standby after its primary had restarted](worker-sticks-to-standby.md) | `worker-sticks-to-standby` |
 | [A following worker exits if it starts while its group's committee is down](workers-quit-while-group-is-down.md) | `workers-quit-while-group-is-down` |
 | [A worker that could not read its dead letters repeated them for ever](write-only-worker-repeats-letters-for-ever.md) | `write-only-worker-repeats-letters-for-ever` |
 | [JavaScript's ordered writer dropped `expectSeq`](writer-ignores-expected-number.md) | `writer-ignores-expected-number`, `app-call-ignores-option` |
+| [Writes at the limits got the wrong reasons](writes-at-the-limits-get-wrong-reasons.md) |  |
+| [A gateway's reads stopped for as long as its writes went on](writes-keep-reads-waiting.md) | `writes-keep-reads-waiting`, `cut-follower-keeps-reads-waiting` |
 | [A node that started with a wrong clock raised no alert of its own](wrong-clock-pages-others.md) | `wrong-clock-pages-others` |
 | [An old secret key or a mistyped key can pass for a public one](wrong-key-passes.md) |  |
 
