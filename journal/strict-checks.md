@@ -83,7 +83,7 @@ TypeScript's test of a slow node delayed receipts by 2 s, which is just when a c
 |---|---|
 | The bug scripts, and the shipped binary | CI runs those of `bugs/in-ci.txt` on the release binary, and then the outside check at a busy rate |
 | The IFMA verifier | [A node tries it at each start](bugs/verifier-is-not-tried.md), and the tests say when they skip it |
-| Steering in storms | It was tried, and is not kept yet. With `most_gateways` at 2 in half of the busy plans, clients moved in 72 of 8,000 storms, and none of those failed. But the new draws brought [a stall that has no cure](bugs/seeds-that-still-fail.md) into the sample that CI runs |
+| Steering in storms | `most_gateways` is 2 in half of the busy plans. Clients moved in 72 of the first 8,000 storms, and none of those failed |
 | Steering in restores, and hubs on links under load | Only `outside/run --hubs` runs hubs, on demand |
 | A change of threads during a fault | No test aims at one, or shows that one has happened |
 

@@ -228,6 +228,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Reads of a dead committee used up their connection's room](dead-lots-readers-fill-client.md) | `dead-lots-readers-fill-client` |
 | [A dead member stayed while the lead kept moving](dead-member-stays.md) | `dead-member-stays` |
 | [A client with two URLs, of which one stays down, is not told that a restore has shortened its log](dead-second-url-hides-restore.md) | `dead-second-url-hides-restore` |
+| [A deaf member that kept telling the time held up every timed write](deaf-member-holds-timed-writes.md) |  |
 | [`ns closing` and the SDKs said that a deleted lot was open](deleted-lot-reads-open.md) | `deleted-lot-reads-open` |
 | [After a recovery, a deleted lot was frozen for ever, and every read of its app failed](deleted-lot-stays-frozen.md) | `deleted-lot-stays-frozen` |
 | [No admin could ban a demoted admin from an app](demoted-admin-escapes-app-ban.md) | `demoted-admin-escapes-app-ban` |

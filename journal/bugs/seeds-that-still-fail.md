@@ -97,4 +97,4 @@ With no vouch during a change of key, storms 1300000000..1300004000 passed. Of r
 On `5d4c7d66`, storms 1320000000..1320004000 and restores 1330000000..1330002500 ran. In storm 1320001574 a node went back to the earlier release after the raise, and kept rejecting a catch-up.
 In restore 1330000011 the judge was wrong. A node had been put back while it had no seat, so it was still a copy in the seat that a decree then gave it, and the judge counted it as sound.
 
-On `3bd29fab`, with [a trial of steering](../strict-checks.md) in the plans, storm 5355 stalled, and the rest of the first 8,000 passed. No client was steered in it. All clocks stepped ahead twice while some nodes started, and were set right. Two of six members then failed for good, and a write waited for the clocks for a minute. The other four all told the right time, but three still reported their jumps. It was not traced further. [The patch](../steering-in-storms.patch) on that commit shows it, and it has no script.
+On `e16a2f89`, storms 1310000000..1310008000 and restores 1311000000..1311002000 passed. On `3bd29fab`, storm 5355 [stalled](deaf-member-holds-timed-writes.md), and is fixed.

@@ -175,7 +175,6 @@ fn node_limits(dice: &mut Dice) -> Tuning {
         retain_every: [ms(50), ms(200), ms(500)],
         first_scrub: [ms(0), ms(300), ms(1000)],
     }
-    // It takes no draw of its own, so that recorded seeds keep their plans.
     if limits.workers == 1 {
         limits.heavy_bytes_per_s = 1;
     }
@@ -191,6 +190,10 @@ fn node_limits(dice: &mut Dice) -> Tuning {
     // With the default, no run has enough writes to send them through followers.
     if dice.chance(0.5) {
         limits.busy_writes = dice.pick(&[Rate::new(1, 1), Rate::new(20, 2)]);
+        // Gateways then steer their writers to hubs, as in a large network.
+        if dice.chance(0.5) {
+            (limits.most_gateways, limits.most_visitors) = (2, dice.pick(&[1, limits.most_visitors]));
+        }
     }
     limits.offer_bytes = limits.offer_bytes.min(limits.catch_up_bytes);
     limits.reserve_bytes = dice.pick(&[0, 4 << 10, 32 << 10, ROOMY_RESERVE_BYTES]);

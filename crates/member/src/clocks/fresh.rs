@@ -20,7 +20,7 @@ const ROUND_TRIP_DIVISOR: u32 = 10;
 const SPARE_ASK_EVERY: Duration = Duration::from_millis(8);
 /// How soon a question without an answer is repeated.
 pub(crate) const ASK_AGAIN: Duration = Duration::from_millis(250);
-/// A peer that has been asked, and has told nothing for this long, counts as absent.
+/// A peer that has been asked, and has not answered for this long, counts as absent.
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
 /// All are moments by this node's monotonic clock.
@@ -32,7 +32,7 @@ pub(super) struct Questions {
     answered: Option<Duration>,
     /// How long that answer took.
     round_trip: Duration,
-    /// When the first went since the peer last told the time.
+    /// When the first of those went that it has yet to answer. Any word ends that once it is no longer asked.
     owes_since: Option<Duration>,
     /// Whether its link has broken since then.
     pub is_cut: bool,
@@ -46,7 +46,12 @@ impl Questions {
         if let Some(at) = answered.filter(|_| answered > self.answered) {
             self.round_trip = now - at;
         }
-        (self.answered, self.owes_since, self.is_cut) = (self.answered.max(answered), None, false);
+        // A peer that hears nothing may still tell the time.
+        let is_asked = self.asked_at.is_some_and(|at| now < at + ANSWER_WAIT);
+        if answered.is_some() || !(is_asked && rule("core.deaf_clocks_are_absent")) {
+            self.owes_since = None;
+        }
+        (self.answered, self.is_cut) = (self.answered.max(answered), false);
         self.leapt_at = has_leapt.then_some(now).or(self.leapt_at);
     }
 

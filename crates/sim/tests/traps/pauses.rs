@@ -128,3 +128,24 @@ fn a_bid_lands_among_four_members_of_which_one_is_down_and_one_has_a_fast_clock(
         stage.end()
     });
 }
+
+#[test]
+fn a_bid_lands_beside_a_clock_that_has_jumped_and_a_deaf_member_that_keeps_telling_the_time() {
+    needs("core.deaf_clocks_are_absent", "the bid is saved", || {
+        let mut stage = Stage::new()?;
+        stage.change(Change::CloseAt(Some(stage.time().plus_ms(1_000_000))))?;
+        stage.hosts[B].clock_ms = 60_000;
+        stage.run_for(ms(2_000))?;
+        stage.freeze(C);
+        let user = stage.via(A);
+        let bid = crate::audience::send_bid(&mut stage, user, "in time");
+        for _ in 0..20 {
+            let word = (stage.time(), 0u64, true, None::<u64>, None::<u64>);
+            stage.say(C, A, "Clock", word);
+            stage.run_for(ms(500))?;
+        }
+        expect(matches!(stage.outcome(bid), Some(Outcome::Saved(_))), "the bid is saved")?;
+        stage.thaw(C);
+        stage.end()
+    });
+}
