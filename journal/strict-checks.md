@@ -90,3 +90,5 @@ TypeScript's test of a slow node delayed receipts by 2 s, which is just when a c
 ## A fault of the simulator
 
 Each long message on a thin link began its own series of notices that it was under way, and none ended while the link was busy. A long copy thus looked like a storm of messages. A link now has one series, as a real connection does.
+
+TypeScript's test of a backlog at first counted its clock's steps, which also pass while a crowded host signs, and failed once with 165 of 150. It now counts rounds of answers: 54 to 60 on two crowded cores, and 223 with a planted fault. Nobody else has read that change.

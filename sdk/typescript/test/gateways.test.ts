@@ -222,7 +222,7 @@ test("a chain of handovers that comes in parts is put together", async (t) => {
  */
 async function sendBacklog(t: TestContext, count: number, slowMs: number) {
   const STEP_MS = 10;
-  let [open, unanswered, requests, now] = [0, 0, 0, 0];
+  let [open, unanswered, requests, now, trips] = [0, 0, 0, 0, 0];
   let deliver: (reply: Reply) => void;
   const late: [number, Reply & { kind: "verdicts" }][] = [];
   const { bus, ns, left } = await behind(t, {
@@ -245,7 +245,9 @@ async function sendBacklog(t: TestContext, count: number, slowMs: number) {
   const began = performance.now();
   t.mock.method(performance, "now", () => began + now);
   const timer = setInterval(() => {
-    if (unanswered === 0) now += STEP_MS;
+    if (unanswered > 0) return;
+    now += STEP_MS;
+    if (late[0] && late[0][0] <= now) trips++;
     while (late[0] && late[0][0] <= now) {
       const [, reply] = late.shift()!;
       open -= reply.verdicts.length;
@@ -257,7 +259,6 @@ async function sendBacklog(t: TestContext, count: number, slowMs: number) {
   const terms = { timeoutMs: 30_000, lifetimeMs: 280_000 };
   (await Promise.all(Array.from({ length: count }, () => bus.write(ns, "bid", terms)))).forEach(saved);
   assert(requests < 3 * count, `${requests} requests`);
-  const trips = now / (slowMs + STEP_MS);
   assert(trips <= (3 * count) / 20, `${trips} round trips`);
   assert.deepEqual(left, []);
 }
