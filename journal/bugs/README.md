@@ -22,6 +22,7 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [A thief's backdated tickets count until the old key's are all withdrawn](replaced-key-backdates-tickets.md) |  |
 | [A new process cannot confirm a gathered write that it cannot read](restarted-shipper-cannot-retry-gathered-line.md) | `restarted-shipper-cannot-retry-gathered-line` |
+| [A restored disk beside a change of key can stall a committee](restored-disk-stalls-change-of-key.md) |  |
 | [`usage` leaves out a retired node's counts in silence](retirement-drops-usage.md) | `retirement-drops-usage`, `retired-nodes-counts-are-lost` |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
 | [A catalog's ban that was sent as signed bytes reached no lot](signed-ban-reaches-no-lot.md) | `signed-ban-reaches-no-lot` |
