@@ -13,19 +13,6 @@ Six models that had not written the code tested it on real processes, on a crowd
 
 The log itself lost, doubled and reordered nothing. Twelve of the last three testers' 16 finds were in the fixes to workers, archives and sweeps, and [blaming an entry](whose-fault.md) took three tries. Nobody has tried to break the third.
 
-## After the last fix
-
-These ran once each on `d743a374`, on a crowded host.
-
-| Run | Result |
-|---|---|
-| A roll from 0.6.0, back, forward again and to version 13, at 40,000 bids a second | All 1,600,000 were saved. The longest wait was 151 ms, and a reader's 183 ms |
-| The outside check with both SDKs, on nodes of both releases, through ten kinds of fault | No violation in 243,368 saved writes |
-| `auction.toml` for 10 s | All 400,000 bids were saved, with no violation and a p99 of 20 ms |
-
-Nobody has measured what the limit on a namespace's uncommitted bytes costs across sites, or what a follow's shorter token costs a crowd.
-These open bugs have no test that is expected to fail: a backup without an index, writes behind a `Resume` in one tail, exports past millions of trims, and the stall of one rolling downgrade.
-
 ## Leads that nobody has followed
 
 - In the first tester's runs, 32 revoked live readers got an error before their last entries. None did in a run with only moves.

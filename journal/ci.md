@@ -22,4 +22,4 @@ CI ran only debug builds, and none of the bug scripts. `.ci/shipped` now runs la
 
 The scripts are those for the losses and wrong answers of 0.6.0 that took at most 40 s, and all others that took at most 6 s and time nothing. None needs an earlier build. Each ran ten times, eight at once on four crowded cores. One of those 2,490 runs failed, and that showed [a real fault](bugs/first-word-of-time-waits-for-dial.md).
 
-The step takes 145 s. On a host with a load of 60 to 200 from other work, all of CI took 15 to 25 minutes. A rush of 40,000 writes a second was left out, since its evidence needs a calm host.
+The step takes 145 s. On a host with a load of 60 to 200 from other work, all of CI took 18 and 19 minutes. A rush of 40,000 writes a second was left out, since its evidence needs a calm host.

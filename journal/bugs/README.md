@@ -6,7 +6,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [An app's ban does not reach the lots of a catalog that it lists](ban-misses-nested-lots.md) | `ban-misses-nested-lots` |
 | [A committee that has rebooted does not serve while the roster's is down](cold-start-waits-for-roster.md) | `cold-start-waits-for-roster` |
 | [Deleted namespaces keep their own committees](deleted-keep-seats.md) | `deleted-keep-seats` |
 | [One entry that no backup holds costs a recovery all later ones](entries-behind-a-gap-are-left-out.md) |  |
@@ -17,12 +16,10 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A hub carries all of its visitor's namespaces](hub-sees-other-namespaces.md) |  |
 | [A worker whose batch hangs keeps its shares](hung-batch-keeps-its-shares.md) | `hung-batch-keeps-its-shares` |
 | [Anybody can send a lost write again in the new era](lost-write-lands-in-new-era.md) |  |
-| [A wrong check in the database makes dead letters of good orders](new-check-makes-dead-letters.md) | `new-check-makes-dead-letters` |
 | [An inviter that regains its rank makes its unused invitations good again](regained-rank-revives-invitations.md) |  |
 | [A repair does not end while the roster's committee is down](repair-waits-for-roster.md) | `repair-waits-for-roster` |
 | [A thief's backdated tickets count until the old key's are all withdrawn](replaced-key-backdates-tickets.md) |  |
 | [A new process cannot confirm a gathered write that it cannot read](restarted-shipper-cannot-retry-gathered-line.md) | `restarted-shipper-cannot-retry-gathered-line` |
-| [A restored disk beside a change of key can stall a committee](restored-disk-stalls-change-of-key.md) |  |
 | [`usage` leaves out a retired node's counts in silence](retirement-drops-usage.md) | `retirement-drops-usage`, `retired-nodes-counts-are-lost` |
 | [Seeds that still fail](seeds-that-still-fail.md) |  |
 | [A catalog's ban that was sent as signed bytes reached no lot](signed-ban-reaches-no-lot.md) | `signed-ban-reaches-no-lot` |
@@ -44,8 +41,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 
 | Bug | Scripts |
 |---|---|
-| [A bare majority with one damaged member called a namespace absent](bare-majority-calls-namespace-absent.md) |  |
-| [A first `--extend` that is corrected or taken back still kept the lot open](corrected-extend-keeps-lot-open.md) | `corrected-extend-keeps-lot-open`, `withdrawn-extend-keeps-lot-open` |
 | [The very first `archive --keep` trimmed behind a bare mount point](first-run-trims-behind-bare-mount-point.md) | `archive-begins-under-missing-volume`, `archive-begins-beside-stray-file` |
 | [After a cut of 10 s, nothing moved for 6 s more](healed-site-returns-slowly.md) | `healed-site-returns-slowly` |
 | [Where log time is hours ahead, a trimmed log answers a client's first write `forgotten`](log-time-ahead-forgets-new-writes.md) |  |
@@ -53,7 +48,6 @@ Each file says who found a bug, how it showed, its cause, the fix, the test and 
 | [A full member that the others needed never caught up](needed-member-has-no-room.md) |  |
 | [Overload deposes a leader at its first long stall](overload-deposes-a-stalled-leader.md) |  |
 | [An overload starved the bidders of the busiest gateways](overload-starves-some-bidders.md) | `overload-starves-some-bidders` |
-| [One slow clock made a retention drop bids that were seconds old](slow-clock-drops-fresh-bids.md) | `slow-clock-drops-fresh-bids`, `small-doubt-stops-retention` |
 
 ## Limits that no design can remove
 
@@ -145,6 +139,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [A moderator's ban fails for ever if it also names an admin who is banned already](banned-admin-blocks-ban-list.md) | `banned-admin-blocks-ban-list` |
 | [An app's owner cannot ban the app's admin from a seller's lot](banned-admin-keeps-sellers-lots.md) | `banned-admin-keeps-sellers-lots` |
 | [A ban of the admin who listed a lot makes readers drop it in silence](banned-lister-drops-lot-in-silence.md) | `banned-lister-drops-lot-in-silence` |
+| [A bare majority with one damaged member called a namespace absent](bare-majority-calls-namespace-absent.md) |  |
 | [A parent was copied onto a lost child's entries when its offer was too long to list the children](bare-offer-spares-a-lost-child.md) |  |
 | [Lines that ended in a carriage return alone were saved as one entry](bare-returns-saved-as-one.md) | `bare-returns-saved-as-one` |
 | [A leader rejects its own batch](batch-behind-unseen-entry.md) |  |
@@ -202,6 +197,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [Copies elected each other when a present leader stepped down](copies-elect-each-other-after-a-leader.md) |  |
 | [A newcomer copied the loss of a named ID among forgotten ones](copy-lacks-a-named-id.md) |  |
 | [A leader's unfinished copy reaches only one of two restored members](copy-reaches-one-of-two.md) |  |
+| [A first `--extend` that is corrected or taken back still kept the lot open](corrected-extend-keeps-lot-open.md) | `corrected-extend-keeps-lot-open` |
 | [A backup after a power cut could export nothing that new members had certified](crash-backup-lacks-last-move.md) | `crash-backup-lacks-last-move` |
 | [A node in a crash loop fired no alert](crash-loop-fires-no-alert.md) |  |
 | [A crash loses up to five seconds of certified heads](crash-loses-certified-heads.md) | `crash-loses-certified-heads` |
@@ -832,6 +828,7 @@ The cure is to [upgrade the client](../../CHANGELOG.md).
 | [One lost packet in a thousand capped a committee at 2 MB/s](slight-loss-caps-committee.md) | `slight-loss-caps-committee`, `heavy-loss-caps-committee` |
 | [One slow clock made `--close-at 60s` close a lot at once](slow-clock-closes-lot-early.md) | `slow-clock-closes-lot-early` |
 | [One slow clock of three closed a lot in the middle of its last bid's extension](slow-clock-cuts-extension-short.md) | `slow-clock-cuts-extension-short` |
+| [One slow clock made a retention drop bids that were seconds old](slow-clock-drops-fresh-bids.md) | `slow-clock-drops-fresh-bids`, `small-doubt-stops-retention` |
 | [With a slow local clock, a repeat of `--close-at 1h` was refused](slow-clock-refuses-repeat.md) | `slow-clock-refuses-repeat` |
 | [A TypeScript read timed out because its consumer blocked](slow-consumer-times-out.md) | `slow-consumer-times-out` |
 | [Disks that were all slow made gateways move and leaders hand over](slow-disks-upset-a-committee.md) |  |

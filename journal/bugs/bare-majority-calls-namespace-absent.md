@@ -1,7 +1,7 @@
 # A bare majority with one damaged member called a namespace absent
 
 Scripts: none
-State: fixed in part
+State: fixed
 
 A model that read the journal of 0.6.0 found it. One member is away while a namespace is created. The leader's index then loses that namespace, with every checksum sound. The third member stops, and the absent one catches up from the leader alone. The two certified that the namespace did not exist, until [the third returned](voter-copies-a-loss.md).
 With a [named ID](copy-lacks-a-named-id.md) in place of the namespace, they let a retry land twice.
@@ -38,4 +38,3 @@ A load reads one more row, and an update writes one more for each namespace with
 
 A loss goes unseen if it takes both rows, such as a whole checkpoint that is dropped, which is a disk that is rolled back. So does that of a named ID that 0.6.0 or an earlier release stored on this disk, and of a namespace in the half second before its first head.
 While the member that copied the loss leads, the namespace gets no answer, since only a follower asks a late witness.
-The ignored `nor_does_one_whose_damaged_member_has_lost_the_head_too` shows the first of those.

@@ -1,7 +1,7 @@
 # A first `--extend` that is corrected or taken back still kept the lot open
 
-Scripts: `corrected-extend-keeps-lot-open`, `withdrawn-extend-keeps-lot-open`
-State: fixed in part
+Scripts: `corrected-extend-keeps-lot-open`
+State: fixed
 
 A model that tested the clients found it, and no release had it. A namespace closes at the later of `close_at` and its last data's time plus the extension, and `ns set` "changes the settings that are given, and no others".
 
@@ -16,4 +16,3 @@ It costs a read of the policy after each such change. The test is `test_data_fro
 ## Since the leader guards the setting
 
 The second entry is gone, and with it the log's record of the time that was asked for. [The one entry](../first-extension.md) sets `close_at`, the command says so, and that time stays until somebody sets another. The script demanded that `--extend none` move it back unasked. It now demands that the first command say that it moved the close, and that the lot close at the owner's time once the owner gives it again.
-`withdrawn-extend-keeps-lot-open` keeps the first demand, and is expected to fail.

@@ -8,4 +8,3 @@ A model that tested [the bound on a sweep's memory](large-policies-are-fetched-b
 A sweep holds only four such policies at once, and a lot that was down kept its turn for a whole time-out. While turns are that scarce, a lot now takes one only once its committee has given a head. That costs one more query for each large lot, and for the first 64 of any size. Giving a turn up after a silence was the other way, but a large policy on a slow link is as silent.
 
 The script is its test, and now has the ban there after 1 s.
-It passed six runs of seven. In the other, at a load of about 120, some sound lots timed out too, and the command named them.

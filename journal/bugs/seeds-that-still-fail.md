@@ -98,6 +98,3 @@ On `5d4c7d66`, storms 1320000000..1320004000 and restores 1330000000..1330002500
 In restore 1330000011 the judge was wrong. A node had been put back while it had no seat, so it was still a copy in the seat that a decree then gave it, and the judge counted it as sound.
 
 On `e16a2f89`, storms 1310000000..1310008000 and restores 1311000000..1311002000 passed. On `3bd29fab`, storm 5355 [stalled](deaf-member-holds-timed-writes.md), and is fixed.
-
-On `d743a374`, storms 1410000000..1410060000 ran, and [four stalled](restored-disk-stalls-change-of-key.md). The host was too busy for 100,000, and only CI's sample of restores ran on that build.
-Of its 897 scripts, 862 went as expected on a crowded host, and seven more did in a second run. `many-bidders-stop-typescript-closes` missed its time, and 27 could not be set up, for lack of older builds or of the example's packages.

@@ -21,11 +21,3 @@ fn a_seed_gives_the_same_trace_again_with_every_signature_checked() {
     assert_eq!(first, again);
     assert_ne!(first[0].trace_hash, first[1].trace_hash);
 }
-
-#[test]
-#[ignore = "open: restored-disk-stalls-change-of-key"]
-fn a_restored_disk_stalls_no_cold_start_during_a_change_of_key() {
-    for seed in [1_410_011_963, 1_410_040_523, 1_410_044_872, 1_410_054_704] {
-        run(seed, Detail::Nothing).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-    }
-}

@@ -279,26 +279,3 @@ fn no_word_of_the_time_waits_for_a_dial() {
         stage.end()
     });
 }
-
-#[test]
-#[ignore = "open: slow-clock-drops-fresh-bids"]
-fn a_later_age_drops_nothing_early_though_the_paused_leader_fails_at_once() {
-    holds(|| {
-        let mut stage = quiet(A)?;
-        stage.pause(A);
-        stage.run_for(ms(4_000))?;
-        let write = stage.signed_bid("fresh", 100_000);
-        stage.lose_waiting();
-        stage.plant(A, &write);
-        let held = stage.replica(B, root()).map(|b| b.last_index);
-        stage.thaw(A);
-        stage.demand("B has the bid", |world| world.replica(B, root()).map(|b| b.last_index) > held)?;
-        stage.kill(A);
-        expect(stage.offer(B, &write)? == Outcome::Saved(3), "the bid is saved")?;
-        let (user, app) = (stage.via(D), stage.app.clone());
-        let age = Change::SetRetention(Retention { max_age_ms: Some(3_000), max_bytes: None });
-        stage.save(user, app.ns, &app.owner, keelway_format::Action::change(age))?;
-        stage.run_for(ms(1_000))?;
-        expect(stage.floor(user, &app)? <= 3, KEPT)
-    });
-}

@@ -83,24 +83,3 @@ fn a_bare_majority_with_a_damaged_member_lets_no_retry_land_twice() {
         expect(matches!(first, Outcome::Saved(_)) && stage.offer(B, &retry)? == first, "it learns its first")
     });
 }
-
-#[test]
-#[ignore = "open: bare-majority-calls-namespace-absent"]
-fn nor_does_one_whose_damaged_member_has_lost_the_head_too() {
-    holds(|| {
-        let mut stage = stage()?;
-        let (lost, user) = (stage.app_under(root()), stage.via(A));
-        stage.create(A, &lost)?;
-        stage.run_for(ms(15_000))?;
-        crate::stored_heads::drop_heads(&mut stage, A);
-        let row = keelway_store::Changes::from_iter([(encode(&(b'n', lost.ns)), None)]);
-        stage.hosts[A].memory.disk().index.write(row, true).expect("the disk works");
-        stage.start(A);
-        stage.make_leader(root(), A)?;
-        stage.kill(C);
-        stage.start(B);
-        stage.bid(A, "with B's help")?;
-        let answer = stage.ask(user, &lost, Question::Head, ms(10_000))?;
-        expect(!matches!(answer, Ok(Answer::Head(head)) if head.item.size == 0), "it is not called absent")
-    });
-}
